@@ -90,7 +90,7 @@ impl Network {
             table.insert(directory, signed, Duration::ZERO, Duration::ZERO);
         }
         let (entry, connector) = (self.get_first_identity().name(), &"connector-0".parse().unwrap());
-        let model = PathModel::new(directory, &table, Vec::new(), false, |_| Risk::default());
+        let model = PathModel::new(directory, &table, Vec::new(), false, |_, _| Risk::default());
         if let Some(path) = model.select_path(entry, connector, &[], &mut StdRng::seed_from_u64(0)) {
             let [first, middle, last] = &path.relays;
             assert!(first == entry && first != middle && middle != last && last != first, "{path:?}");

@@ -23,3 +23,5 @@ Found by a model tester of the core.
 **Cost.** After the loss of both entries, the second new dial may go to a farther region.
 
 **With [leases](../leases.md).** No dial races a deadline any more, so a badly chosen one delays a stream and cannot reset it. Failed dials and builds are no input of the reset rule. The tester's script was not run again.
+
+**With the [order of dials](../health-table.md).** Silent entries are redialed only after the untried relays of their region. `recovery::a_client_leaves_a_region_that_hangs_beside_a_dead_one` bounds the delay.

@@ -21,3 +21,5 @@ Found by a model developer, in the simulator.
 **Cost.** After a restart of its region, or a short outage in which dials fail at once, a client may use a farther entry until its next review.
 
 **With [leases](../leases.md).** Dials that meet dead relays delay a stream and no longer reset it, and the test passes on all 100 seeds. The delay at an RTT of 600 ms is that of [failover-68](failover-68.md).
+
+**With the [order of dials](../health-table.md).** Regions take turns whatever ends a dial, which replaces the rule for refusals and the spacing after closed links. `recovery::a_client_leaves_a_region_that_crashes_beside_dead_relays_of_the_other` bounds the delay.

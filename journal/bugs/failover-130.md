@@ -13,3 +13,5 @@ Found by a model tester of the fix for [failover-109](failover-109.md).
 **Test.** The simulator's `failure::roaming::a_client_that_reaches_only_one_region_survives_the_hang_of_its_entries` was an expected failure.
 
 **With [leases](../leases.md).** The streams are held until a dial reaches a working relay, and the test passes.
+
+**With the [order of dials](../health-table.md).** Leases alone left such a client offline for 14 s, or for over a minute if its region was not the nearest. Every third dial now goes to the region that last worked, and data resumes within 2.6 s. `recovery::a_confined_client_leaves_entries_that_hang` and `recovery::a_client_that_is_confined_to_a_far_region_leaves_entries_that_hang` fail without that.

@@ -13,3 +13,5 @@ Found by a model tester of the routing fixes. It is related to [failover-105](fa
 **Test.** The simulator's `failure::roaming::a_stream_survives_a_proxy_restart_while_an_unused_region_hangs` was an expected failure. The simulator has no proxy, so the test resets each established link instead of refusing dials. Without the hung region, its 60 seeds lose no stream.
 
 **With [leases](../leases.md).** Closed links no longer count as the client's death, so the late dial only delays the streams. The test passes, now with the simulator's stopped proxy.
+
+**With the [order of dials](../health-table.md).** `RESTART_DIAL_STAGGER` is gone. `recovery::a_client_returns_after_its_proxy_while_an_unused_region_hangs` bounds the delay, and fails without that.

@@ -23,21 +23,15 @@ pub struct Path {
 /// What speaks against a path, apart from its length. Each field outweighs all later ones.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Risk {
-    /// Relays that the client itself cannot hear.
-    pub unresponsive_count: u8,
-    /// How often the relays occur in a degraded session's late circuits, and in the last seconds' reports.
-    pub implication_count: u8,
-    /// Relays that another node has reported as failed.
+    /// How much the path shares with the last seconds' failures and late circuits, if streams wait for it.
+    pub failure_overlap: u16,
+    /// Relays that the client or another relay has recently found failed.
     pub failed_count: u8,
-    /// How long those are still avoided. The one that failed first is the most likely to be back.
-    pub remaining_penalty: Duration,
     /// Relays that all of the session's other paths cross.
     pub common_relay_count: u8,
     /// Another path of the session starts at the same relay, so one lost packet of the client's link would delay both.
     pub shared_entry_count: u8,
-    /// Relays in the region of one that has just failed, when there is time for only one build.
-    pub failed_region_count: u8,
-    /// Relays of a path that the client has left for being slow.
+    /// Relays that may be slow or may have failed.
     pub suspect_count: u8,
     /// Hops between relays that the mesh does not join. Even rare exceptions would link every pair of relays.
     pub new_link_count: u8,
@@ -52,13 +46,10 @@ impl Add for Risk {
 
     fn add(self, other: Self) -> Self {
         Self {
-            unresponsive_count: self.unresponsive_count + other.unresponsive_count,
-            implication_count: self.implication_count + other.implication_count,
+            failure_overlap: self.failure_overlap.saturating_add(other.failure_overlap),
             failed_count: self.failed_count + other.failed_count,
-            remaining_penalty: self.remaining_penalty + other.remaining_penalty,
             common_relay_count: self.common_relay_count + other.common_relay_count,
             shared_entry_count: self.shared_entry_count + other.shared_entry_count,
-            failed_region_count: self.failed_region_count + other.failed_region_count,
             suspect_count: self.suspect_count + other.suspect_count,
             new_link_count: self.new_link_count + other.new_link_count,
             common_region_count: self.common_region_count + other.common_region_count,
@@ -104,6 +95,8 @@ pub fn find_common_points<'a>(directory: &'a Directory, paths: &[&'a Path]) -> (
     (relays.collect(), regions)
 }
 
+type RiskFunction<'a> = dyn Fn(&Name, &Name) -> Risk + 'a;
+
 /// Rates and chooses paths for one role in a session.
 pub struct PathModel<'a> {
     directory: &'a Directory,
@@ -112,7 +105,7 @@ pub struct PathModel<'a> {
     others: Vec<&'a Path>,
     common_relays: Vec<&'a Name>,
     common_regions: Vec<&'a Name>,
-    get_risk: Box<dyn Fn(&Name) -> Risk + 'a>,
+    get_risk: Box<RiskFunction<'a>>,
 }
 
 /// A relay and its own share of a path's cost.
@@ -125,13 +118,13 @@ struct Hop<'a> {
 
 impl<'a> PathModel<'a> {
     /// The path should work when all of `others` fail with a relay or, if `avoids_regions`, with a region. `get_risk`
-    /// gives the client's own experience of a relay.
+    /// takes an entry relay and a relay of a path from it, and gives the client's own experience of the second.
     pub fn new(
         directory: &'a Directory,
         statuses: &'a StatusTable,
         others: Vec<&'a Path>,
         avoids_regions: bool,
-        get_risk: impl Fn(&Name) -> Risk + 'a,
+        get_risk: impl Fn(&Name, &Name) -> Risk + 'a,
     ) -> Self {
         let (common_relays, mut common_regions) = find_common_points(directory, &others);
         common_regions.retain(|_| avoids_regions);
@@ -139,7 +132,7 @@ impl<'a> PathModel<'a> {
         Self { directory, statuses, health, others, common_relays, common_regions, get_risk }
     }
 
-    fn create_hop<'b>(&'b self, name: &'b Name) -> Hop<'b> {
+    fn create_hop<'b>(&'b self, entry: &Name, name: &'b Name) -> Hop<'b> {
         let overlap = Risk {
             common_relay_count: self.common_relays.contains(&name).into(),
             shared_relay_count: self.others.iter().any(|path| path.relays.contains(name)).into(),
@@ -149,13 +142,14 @@ impl<'a> PathModel<'a> {
             StatusBody::Relay(body) => Some(body),
             StatusBody::Connector(_) => None,
         });
-        let cost = PathCost { risk: (self.get_risk)(name) + overlap, delay: self.health.estimate_relay_delay(name) };
+        let cost =
+            PathCost { risk: (self.get_risk)(entry, name) + overlap, delay: self.health.estimate_relay_delay(name) };
         Hop { name, region: self.directory.get_relay_region(name), status, cost }
     }
 
     /// Rates `relay` as the start of a path, without the way to it.
     pub fn rate_entry(&self, relay: &Name) -> PathCost {
-        let Hop { region, mut cost, .. } = self.create_hop(relay);
+        let Hop { region, mut cost, .. } = self.create_hop(relay, relay);
         cost.risk.shared_entry_count = self.count_shared_entries(relay);
         cost.risk.common_region_count = region.is_some_and(|region| self.common_regions.contains(&region)).into();
         cost
@@ -166,7 +160,7 @@ impl<'a> PathModel<'a> {
     }
 
     pub fn rate_path(&self, path: &Path) -> PathCost {
-        let hops = path.relays.each_ref().map(|relay| self.create_hop(relay));
+        let hops = path.relays.each_ref().map(|relay| self.create_hop(&path.relays[0], relay));
         self.rate_hops(hops.each_ref(), &path.connector, path.estimated_rtt)
     }
 
@@ -196,12 +190,13 @@ impl<'a> PathModel<'a> {
         rng: &mut impl Rng,
     ) -> Option<Path> {
         let usable = self.statuses.iter().filter(|status| !status.is_draining && status.name != *entry);
-        let hops = usable.map(|status| (self.create_hop(&status.name), draw_load_cost(status.load_percent, rng)));
+        let hops =
+            usable.map(|status| (self.create_hop(entry, &status.name), draw_load_cost(status.load_percent, rng)));
         let hops: Vec<_> = hops.filter(|(hop, _)| hop.status.is_some() && hop.region.is_some()).collect();
         let get_connector_rtt = |hop: &Hop| hop.status?.connector_rtts.get(connector).copied();
         let lasts: Vec<_> = hops.iter().filter_map(|it| Some((it, get_connector_rtt(&it.0)?))).collect();
         let free_last_count = lasts.iter().filter(|((hop, _), _)| !other_entries.contains(&hop.name)).count();
-        let (entry, mut options) = (self.create_hop(entry), Vec::new());
+        let (entry, mut options) = (self.create_hop(entry, entry), Vec::new());
         for ((last, last_load), connector_rtt) in lasts {
             for (middle, middle_load) in hops.iter().filter(|(middle, _)| middle.name != last.name) {
                 let rtt = estimate_rtt(&entry, middle)

@@ -66,6 +66,29 @@ impl Sub for Instant {
     }
 }
 
+/// A period that ends by itself. It is not running by default.
+#[derive(Debug, Clone, Copy, Default)]
+pub(crate) struct Timer(Instant);
+
+impl Timer {
+    pub fn set(&mut self, expires_at: Instant) {
+        self.0 = expires_at;
+    }
+
+    /// Like [`Self::set`], but never shortens the period.
+    pub fn extend_to(&mut self, expires_at: Instant) {
+        self.0 = self.0.max(expires_at);
+    }
+
+    pub fn is_running(self, now: Instant) -> bool {
+        now < self.0
+    }
+
+    pub fn expires_at(self) -> Instant {
+        self.0
+    }
+}
+
 /// Deadlines for many owners. An owner stores its earliest queued deadline; a later one is never queued beside it,
 /// so an owner that fires must compute and schedule its next deadline again.
 #[derive(Debug)]

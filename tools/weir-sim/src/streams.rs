@@ -59,6 +59,8 @@ impl Simulation {
         if end.delivered_bytes > 0 {
             return Err(self.create_stream_failure(handle, "an open was repeated after the service received data"));
         }
+        // What that connection has sent is void, and the stream waits for its open again.
+        self.streams[handle.0].client.iter_mut().for_each(|client| client.waiting_since = None);
         if !end.is_closed() {
             let (first_worker, address) = (self.get_first_worker(end.worker), (end.session_number, end.key));
             self.workers[first_worker].streams.remove(&address);

@@ -3,15 +3,18 @@
 //! The first hop starts at once, beside a query for fresh statuses. The rest of the path is chosen when both answers
 //! have arrived, so that learning about the network costs no round trip.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use rand::Rng;
 use weir_directory::{
     Name, Status, StatusBody,
-    path::{Path, PathModel, draw_load_cost},
+    path::{Path, PathModel},
 };
 
-use super::{Client, blame::FAILURE_PENALTY};
+use super::{
+    Client,
+    health::{Observation, Symptom},
+};
 use crate::{
     Instant,
     endpoint::{
@@ -20,6 +23,7 @@ use crate::{
     },
     handshake::{CONNECTOR_HOP_INDEX, Initiator},
     link::LinkId,
+    time::Timer,
     wire::{Acceptance, HOP_COUNT, Introduction, Message, Reason, Teardown, Violation, decode_prefix},
 };
 
@@ -40,10 +44,8 @@ pub(super) struct CircuitState {
     subflow_id: u32,
     pub path: Option<Path>,
     stage: Stage,
-    /// The build has stalled, and its relays have been penalized for that.
-    pub is_blamed: bool,
-    /// See [`Client::start_partition_bypass`].
-    pub bypasses_partition: bool,
+    /// The build is late, which the health table has recorded.
+    pub is_stalled: bool,
     started_at: Instant,
     /// When the current stage began.
     pub stage_started_at: Instant,
@@ -57,14 +59,13 @@ pub(super) struct CircuitState {
     pub shedding_relay: Option<Name>,
     /// An idle session stays until then, so that a relay's sessions do not all move at once.
     pub move_at: Instant,
-    /// The session does not return to this subflow for a shorter path before then.
-    pub avoided_until: Instant,
+    /// The session does not return to this subflow for a shorter path while it runs.
+    pub avoidance: Timer,
     /// The preferred subflow's late replies for which this one has carried copies, since its own last.
     pub masked_count: u8,
-    /// Until when its last late reply counts as recent.
-    pub lossy_until: Instant,
-    /// The same for its last stalled transfer.
-    pub stalled_until: Instant,
+    /// Its last late reply, and its last stalled transfer.
+    pub late_reply_at: Option<Instant>,
+    pub stalled_at: Option<Instant>,
 }
 
 enum Stage {
@@ -76,6 +77,10 @@ enum Stage {
 impl CircuitState {
     pub fn is_ready(&self) -> bool {
         matches!(self.stage, Stage::Ready)
+    }
+
+    pub fn was_late_within(&self, now: Instant, period: Duration) -> bool {
+        self.late_reply_at.is_some_and(|time| now - time < period)
     }
 }
 
@@ -106,8 +111,7 @@ impl Client {
             subflow_id: state.next_subflow_id,
             path,
             stage: Stage::Handshaking(initiator),
-            is_blamed: false,
-            bypasses_partition: false,
+            is_stalled: false,
             started_at: now,
             stage_started_at: now,
             delay: Duration::ZERO,
@@ -115,10 +119,10 @@ impl Client {
             is_draining: false,
             shedding_relay: None,
             move_at: now,
-            avoided_until: now,
+            avoidance: Timer::default(),
             masked_count: 0,
-            lossy_until: now,
-            stalled_until: now,
+            late_reply_at: None,
+            stalled_at: None,
         };
         self.circuits.insert(key, circuit);
         state.next_subflow_id = state.next_subflow_id.wrapping_add(1);
@@ -158,7 +162,7 @@ impl Client {
         let rtt = self.links.get(state.link).and_then(|link| link.min_rtt()).unwrap_or(UNKNOWN_RTT);
         // A bypass may have met the relay that it was to avoid, which says nothing about the others.
         if !self.engine.sessions[state.session].subflows.iter().any(|it| it.is_suspect() || it.is_intermittent(now)) {
-            self.overload.record_delay(now, now - (state.stage_started_at + 2 * rtt + path_rtt), &mut self.rng);
+            self.attempts.record_delay(now, now - (state.stage_started_at + 2 * rtt + path_rtt), &mut self.rng);
         }
         let Stage::Handshaking(initiator) = std::mem::replace(&mut state.stage, Stage::AwaitingPath) else {
             unreachable!()
@@ -195,8 +199,11 @@ impl Client {
         session.watch.process = Some((process, now));
         tracing::debug!(event = "circuit_built", relays = ?path.relays, ?rtt);
         self.entries.refusals.record_admission(now, &path.relays[0]);
-        self.isolation.record_success(&path.relays[0], &session.route.site);
-        self.isolation.failed_hops.record_success(&self.directory, path);
+        // A path that leaves a region shows that none of its relays is behind a partition.
+        let regions: BTreeSet<_> = path.relays.iter().map(|relay| self.directory.get_relay_region(relay)).collect();
+        let is_connected =
+            |relay: &Name| regions.len() > 1 && regions.contains(&self.directory.get_relay_region(relay));
+        self.health.record_success(|relay| path.relays.contains(relay) || is_connected(relay));
         session.builds.retain(|&build| build != circuit);
         (session.backoff, self.timeout_exponent) = (Default::default(), self.timeout_exponent.saturating_sub(1));
         self.build_count -= 1;
@@ -211,6 +218,9 @@ impl Client {
         // The token shows that the session lives. The connector learns that from this circuit's first cell, and if that
         // may come after the end of a lease, only its reply shows that the streams have resumed.
         if !self.engine.is_lease_ending(now + rtt, key) {
+            if self.engine.sessions[key].outage().is_some() || self.engine.sessions[key].subflows.len() == 1 {
+                self.attempts.record_success(now);
+            }
             self.engine.end_outage(now, key);
         }
         self.clear_observations(key);
@@ -280,11 +290,10 @@ impl Client {
         let mut rng = self.fork_rng();
         let path = self.find_path(&self.create_urgent_model(now, session), link, &connector, &mut rng);
         let is_usable =
-            path.as_ref().is_some_and(|it| !self.isolation.list_unreachable(&entry).contains(&it.relays[2]));
+            path.as_ref().is_some_and(|it| !self.health.list_unreachable(now, &entry).contains(&it.relays[2]));
         if !is_usable && self.statuses.get(entry.as_str()).is_some_and(|it| has_connector(it, &connector)) {
             // The entry relay is the only working one that reaches the connector, so the path must start at another.
-            self.penalize(&entry, now + HOP_TIMEOUT);
-            self.request_tick();
+            self.record_symptom(now, &entry, Symptom::Refused);
             self.sessions[session].offline_at.get_or_insert(now + RECONNECT_TIMEOUT);
         }
         path.ok_or(Reason::SiteOffline)
@@ -302,55 +311,6 @@ impl Client {
         model.select_path(&self.links.get(link)?.peer().name, connector, &entries, rng)
     }
 
-    /// Iterates over the connectors that the session may use, with whether each is penalized, and is unsuitable.
-    fn rank_connectors(&self, now: Instant, session: SessionKey) -> impl Iterator<Item = ((bool, bool), &Name)> {
-        let state = &self.sessions[session];
-        let first_stream = self.engine.sessions[session].streams.values().next();
-        let service = first_stream.map(|&stream| &self.engine.streams[stream].service);
-        let connectors = self.get_attached_connectors(&state.route.site);
-        connectors.filter(|name| !state.excluded_connectors.contains(name)).map(move |name| {
-            let is_unsuitable = service.is_some_and(|service| !self.is_connector_suitable(name, service));
-            let is_interrupted =
-                self.engine.sessions.values().any(|it| it.peer.as_ref() == Some(name) && it.outage().is_some());
-            ((self.is_penalized(now, name) || is_interrupted, is_unsuitable), name)
-        })
-    }
-
-    /// Spreads sessions over a site's replicas by spare capacity.
-    fn select_connector(&mut self, now: Instant, session: SessionKey, entry: &Name) -> Option<Name> {
-        let (unreachable, mut candidates) = (self.isolation.list_unreachable(entry), Vec::new());
-        for (rank, name) in self.rank_connectors(now, session) {
-            let load_percent = self.statuses.get(name.as_str()).map_or(0, |status| status.load_percent);
-            let last_relays: Vec<_> = self.select_last_relays(name).filter(|it| !unreachable.contains(*it)).collect();
-            let has_no_path = last_relays.iter().all(|&relay| relay == entry);
-            candidates.push(((last_relays.is_empty(), rank, has_no_path), load_percent, name.clone()));
-        }
-        let best = candidates
-            .into_iter()
-            .min_by_key(|&(rank, load_percent, _)| (rank, draw_load_cost(load_percent, &mut self.rng)));
-        best.map(|(.., name)| name)
-    }
-
-    pub(super) fn get_attached_connectors(&self, site: &Name) -> impl Iterator<Item = &Name> {
-        let connectors = self.directory.mesh().get_connectors(site).iter();
-        connectors.filter(|name| self.statuses.iter().any(|it| has_connector(it, name)))
-    }
-
-    /// Whether the connector's own status leaves it a candidate for `service`.
-    pub(super) fn is_connector_suitable(&self, connector: &Name, service: &Name) -> bool {
-        self.statuses.get(connector.as_str()).is_none_or(|status| {
-            let is_unhealthy =
-                matches!(&status.body, StatusBody::Connector(body) if body.unhealthy_services.contains(service));
-            !status.is_draining && !is_unhealthy
-        })
-    }
-
-    /// Returns the relay that a build is waiting for, or that should be reaching the connector for it.
-    fn get_awaited_relay(&self, key: CircuitKey) -> Option<&Name> {
-        let hop_index = self.engine.circuits[key].layers.len();
-        Some(&self.circuits[key].path.as_ref()?.relays[hop_index.min(2)])
-    }
-
     /// Whether a build that streams wait for is late. It may lead through a failed relay, and its own timeout would come
     /// after theirs.
     pub(super) fn is_build_stalled(&self, now: Instant, key: CircuitKey) -> bool {
@@ -365,25 +325,14 @@ impl Client {
         }
         let (Some(path_time), Some(link)) = (path_time, self.links.get(state.link)) else { return false };
         let expected_time = link.rtt() + path_time + STALL_MARGIN.max(link.rtt());
-        now - state.stage_started_at > expected_time * (1 << self.timeout_exponent) + 2 * self.overload.get_delay(now)
+        now - state.stage_started_at > expected_time * (1 << self.timeout_exponent) + 2 * self.attempts.get_delay(now)
     }
 
-    pub(super) fn blame_stalled_build(&mut self, now: Instant, key: CircuitKey) {
-        if std::mem::replace(&mut self.circuits[key].is_blamed, true) {
-            return;
-        }
-        // A relay on the way that has failed before is the likelier cause, and must not look better than the next one.
-        let relays = self.get_path(key).into_iter().flat_map(|path| &path.relays);
-        for relay in relays.take(self.engine.circuits[key].layers.len()).cloned().collect::<Vec<_>>() {
-            if let Some(until) = self.penalties.get_mut(&relay).filter(|until| now < **until) {
-                *until = (*until + FAILURE_PENALTY / 2).min(now + 2 * FAILURE_PENALTY);
-            }
-        }
-        if let Some(relay) = self.get_awaited_relay(key).cloned() {
-            self.penalize(&relay, now + FAILURE_PENALTY);
-        }
-        if let (Some(path), index @ 1..=2) = (&self.circuits[key].path, self.engine.circuits[key].layers.len()) {
-            self.isolation.failed_hops.record_failure(now, &path.relays[index - 1], &path.relays[index]);
+    pub(super) fn record_stall(&mut self, now: Instant, key: CircuitKey) {
+        let state = &mut self.circuits[key];
+        if let (false, Some(path)) = (std::mem::replace(&mut state.is_stalled, true), &state.path) {
+            let observation = Observation::from_stall(path, self.engine.circuits[key].layers.len());
+            self.record_observation(now, observation);
         }
     }
 
@@ -392,13 +341,16 @@ impl Client {
         let state = self.circuits.get(key)?;
         let link = self.links.get(state.link)?;
         if now - state.stage_started_at
-            <= HOP_TIMEOUT * (1 << self.timeout_exponent) + link.rtt() * 3 + self.overload.get_delay(now)
+            <= HOP_TIMEOUT * (1 << self.timeout_exponent) + link.rtt() * 3 + self.attempts.get_delay(now)
         {
             return None;
         }
         // A link that answers nothing is no sign of a slow relay.
         self.timeout_exponent = (self.timeout_exponent + u32::from(!link.is_overdue(now))).min(MAX_TIMEOUT_EXPONENT);
-        Some(Teardown { neighbor: self.get_awaited_relay(key).cloned(), ..Teardown::new(Reason::Timeout) })
+        let stall =
+            state.path.as_ref().map(|path| Observation::from_stall(path, self.engine.circuits[key].layers.len()));
+        self.record_stall(now, key);
+        Some(Teardown { neighbor: stall.map(|it| it.to), ..Teardown::new(Reason::Timeout) })
     }
 
     /// Destroys a circuit without a report, and returns its state.

@@ -31,6 +31,7 @@ impl Client {
         self.static_key = StaticKey::new(identity.keys.agreement);
         self.identity = identity;
         self.entries.clear_refusals();
+        self.health.clear_dials();
         // The refusal of a dial with the previous credential would count against this one.
         let links = self.links.iter().filter(|(_, link)| is_replaced || (was_outdated && !link.is_welcomed()));
         links.map(|(id, _)| id).collect::<Vec<_>>().into_iter().for_each(|id| self.links.close(id, CloseReason::Idle));

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use weir_directory::Name;
 
-use super::Client;
+use super::{Client, moves::LATENESS_MEMORY};
 use crate::{
     Instant,
     endpoint::{SessionKey, Subflow, SubflowState, timeouts::UNKNOWN_RTT},
@@ -56,11 +56,9 @@ impl Subflow {
 }
 
 impl Client {
-    /// Returns the RTT of `link` with a healthy entry relay. The access link's queue delays all links alike.
+    /// Returns the RTT of `link` with a healthy entry relay.
     pub(super) fn estimate_access_rtt(&self, link: LinkId) -> Duration {
-        let queue_delays = self.links.iter().filter_map(|(_, link)| Some(link.rtt().saturating_sub(link.min_rtt()?)));
-        self.links.get(link).and_then(|link| link.min_rtt()).unwrap_or(UNKNOWN_RTT)
-            + queue_delays.min().unwrap_or_default()
+        self.links.get(link).and_then(|link| link.min_rtt()).unwrap_or(UNKNOWN_RTT) + self.get_access_delay()
     }
 
     /// Whether the subflow is intermittent, has stalled a transfer, or is far slower than its path should be.
@@ -68,7 +66,7 @@ impl Client {
         let state = &self.circuits[subflow.circuit];
         let path_rtt = state.path.as_ref().map_or(Duration::ZERO, |path| path.estimated_rtt);
         subflow.is_intermittent(now)
-            || now < state.stalled_until
+            || state.stalled_at.is_some_and(|time| now - time < LATENESS_MEMORY)
             || subflow.rtt() > 2 * (self.estimate_access_rtt(state.link) + path_rtt) + MAX_RTT_EXCESS
     }
 
@@ -83,15 +81,15 @@ impl Client {
             && session.subflows.iter().all(|it| self.is_degraded(now, it) || it.is_unresponsive(now))
     }
 
-    /// Lists each relay once for each late subflow or stalled build of the session that crosses it.
-    pub(super) fn list_implicated_relays(&self, now: Instant, key: SessionKey) -> Vec<&Name> {
+    /// Lists the relays of each late subflow of the session, and those that each stalled build has reached.
+    pub(super) fn list_late_circuits(&self, now: Instant, key: SessionKey) -> Vec<&[Name]> {
         let subflows = self.engine.sessions[key].subflows.iter();
         let late = subflows.filter(|it| it.is_suspect() || self.is_degraded(now, it)).map(|it| it.circuit);
-        let stalled = self.sessions[key].builds.iter().copied().filter(|&build| self.circuits[build].is_blamed);
+        let stalled = self.sessions[key].builds.iter().copied().filter(|&build| self.circuits[build].is_stalled);
         let get_relays = |circuit| {
-            let relays = self.get_path(circuit).into_iter().flat_map(|path| &path.relays);
-            relays.take(self.engine.circuits[circuit].layers.len() + 1)
+            let relays = &self.get_path(circuit)?.relays;
+            Some(&relays[..relays.len().min(self.engine.circuits[circuit].layers.len() + 1)])
         };
-        late.chain(stalled).flat_map(get_relays).collect()
+        late.chain(stalled).filter_map(get_relays).collect()
     }
 }

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use rand::RngExt;
+use weir_directory::path::Path;
 
 use super::{
     Client,
-    blame::{FAILURE_PENALTY, SHORT_PENALTY},
+    health::{Observation, Symptom},
     sessions::SessionState,
 };
 use crate::{
@@ -18,7 +18,7 @@ use crate::{
     handshake::CONNECTOR_HOP_INDEX,
     link::{Link, LinkHealth, LinkId},
     time::{Backoff, to_u32},
-    wire::{CloseReason, Notice, Reason, Teardown},
+    wire::{CloseReason, Notice, Reason, Teardown, Violation},
 };
 
 /// How long a new session tries a site that has no attached connector, which covers a connector's restart.
@@ -32,7 +32,7 @@ const FULL_RELAY_ATTEMPT_COUNT: u32 = 16;
 const SUBFLOW_TIMEOUT: Duration = Duration::from_secs(10);
 /// While a saturated path delivers cells, the circuit of a lost subflow is kept up to this much longer after its report.
 const MAX_SATURATED_DELAY: Duration = Duration::from_secs(30);
-/// How long a relay that has asked a circuit to leave is avoided.
+/// How long a circuit is avoided that a relay has asked to leave.
 const SHED_TIME: Duration = Duration::from_secs(30);
 
 /// Adds the time that a teardown has spent crossing `link`, through any queue on it, to the silence that it reports.
@@ -48,7 +48,7 @@ impl Client {
     pub(super) fn handle_circuit_lost(&mut self, now: Instant, circuit: CircuitKey, teardown: &Teardown) {
         self.engine.report_failure(now, circuit, teardown, MAX_DETECTION_DELAY);
         if teardown.reason == Reason::Busy {
-            self.overload.record_delay(now, Duration::from_millis(teardown.retry_after_ms.into()) / 2, &mut self.rng);
+            self.attempts.record_delay(now, Duration::from_millis(teardown.retry_after_ms.into()) / 2, &mut self.rng);
         }
         let Some(state) = self.remove_circuit(now, circuit, teardown.reason) else { return };
         let (key, is_urgent) = (state.session, now >= self.get_urgent_time(now, state.session));
@@ -61,10 +61,10 @@ impl Client {
             self.sessions[key].backoff.postpone(now, Duration::from_millis(20), &mut self.rng);
             return self.wake_session(key, now);
         }
+        let has_detour = self.has_detour(now, key, teardown);
         // A busy relay refuses standbys first. Leaving it as an entry for that would cause more handshakes still.
         if !matches!(teardown.reason, Reason::Busy | Reason::IdentityLimit) || is_urgent {
-            self.assign_blame(now, state.path.as_ref(), teardown);
-            state.path.iter().for_each(|path| self.record_failed_hop(now, path, teardown, is_urgent));
+            self.record_teardown(now, state.path.as_ref(), teardown);
             self.entries.invalidate_statuses(&self.sessions[key].route.site);
         }
         if let (Reason::Refused(error), Some(link)) = (teardown.reason, self.links.get(state.link)) {
@@ -80,8 +80,27 @@ impl Client {
             self.prepare_recovery(now, key);
         } else {
             self.entries.record_build_failure(now, state.link);
-            self.record_build_failure(now, key, teardown);
+            self.record_build_failure(now, key, teardown, has_detour);
         }
+    }
+
+    fn record_teardown(&mut self, now: Instant, path: Option<&Path>, teardown: &Teardown) {
+        match (teardown.reason, &teardown.reporter) {
+            // A query returns only the relays that lead to the site, so nothing would replace this outdated status.
+            (Reason::ConnectorNotAttached, Some(relay)) if !self.entries.contains_relay(relay) => {
+                self.statuses.remove(relay)
+            }
+            // An entry relay that has been revoked reaches no other, and only another entry has the directory that says so.
+            (Reason::RelayUnreachable, relay) if relay.as_ref() == path.map(|it| &it.relays[0]) => {
+                self.entries.request_directories(relay.as_ref());
+            }
+            // The pending update may have the reporter's new keys. Leaving the entry relay would start it again.
+            (Reason::Protocol(Violation::HandshakeFailed), Some(node)) if self.is_directory_outdated() => {
+                return self.record_symptom(now, node, Symptom::Unusable);
+            }
+            _ => {}
+        }
+        Observation::list_from_teardown(path, teardown).into_iter().for_each(|it| self.record_observation(now, it));
     }
 
     /// Destroys one standby on `link`, so that a circuit that streams wait for fits within the identity's limit.
@@ -103,10 +122,7 @@ impl Client {
         self.sessions[key].backoff = Backoff::default();
         self.check_all_links(now);
         let crosses_failed_relay = |&build: &CircuitKey| {
-            !self.circuits[build].bypasses_partition
-                && self
-                    .get_path(build)
-                    .is_some_and(|path| path.relays[1..].iter().any(|relay| self.is_penalized(now, relay)))
+            self.get_path(build).is_some_and(|path| path.relays[1..].iter().any(|it| self.health.has_failed(now, it)))
         };
         for build in self.sessions[key].builds.iter().copied().filter(crosses_failed_relay).collect::<Vec<_>>() {
             self.remove_circuit(now, build, Reason::Finished);
@@ -144,7 +160,7 @@ impl Client {
             }
             Notice::Draining { hop_index: CONNECTOR_HOP_INDEX.. } => self.stop_accepting(now, key),
             Notice::Draining { hop_index } => {
-                get_relay(hop_index).iter().for_each(|relay| self.penalize(relay, now + SHORT_PENALTY));
+                get_relay(hop_index).iter().for_each(|relay| self.record_symptom(now, relay, Symptom::Refused));
                 let state = &mut self.circuits[circuit];
                 (state.is_draining, state.move_at) = (true, move_at);
                 if hop_index == 0 {
@@ -156,9 +172,10 @@ impl Client {
             }
             Notice::Overloaded { hop_index } => {
                 let relay = get_relay(hop_index);
-                self.suspects.extend(relay.clone().map(|relay| (relay, now + SHED_TIME)));
+                relay.iter().for_each(|relay| self.record_symptom(now, relay, Symptom::Slow));
                 let state = &mut self.circuits[circuit];
-                (state.shedding_relay, state.avoided_until, state.move_at) = (relay, now + SHED_TIME, move_at);
+                (state.shedding_relay, state.move_at) = (relay, move_at);
+                state.avoidance.set(now + SHED_TIME);
                 self.entries.invalidate_statuses(&self.sessions[key].route.site);
                 self.defer_review(now, key);
             }
@@ -167,7 +184,7 @@ impl Client {
 
     pub(super) fn stop_accepting(&mut self, now: Instant, key: SessionKey) {
         if let Some(connector) = self.engine.sessions[key].peer.clone() {
-            self.penalize(&connector, now + FAILURE_PENALTY);
+            self.record_symptom(now, &connector, Symptom::Unusable);
         }
         self.reroute_streams(now, key);
     }
@@ -183,7 +200,12 @@ impl Client {
             // On a link that is merely late, only an urgent build cannot afford to wait.
             let is_failing =
                 self.is_link_failing(now, link) && (self.is_link_silent(link) || now >= self.get_urgent_time(now, key));
-            if (is_failing && self.is_online()) || self.is_draining(build) || self.has_faster_entry(now, link) {
+            // A link whose RTT exceeds the heartbeat's timeout is silent in every round trip.
+            let is_reply_due = self.links.get(link).is_none_or(|it| it.get_ping_age(now) > it.rtt() * 3 / 2);
+            if (is_failing && is_reply_due && self.is_online())
+                || self.is_draining(build)
+                || self.has_faster_entry(now, link)
+            {
                 self.remove_circuit(now, build, Reason::Finished);
                 self.defer_review(now, key);
             }
@@ -212,13 +234,19 @@ impl Client {
         next_deadline
     }
 
-    pub(super) fn record_build_failure(&mut self, now: Instant, key: SessionKey, teardown: &Teardown) {
+    pub(super) fn record_build_failure(
+        &mut self,
+        now: Instant,
+        key: SessionKey,
+        teardown: &Teardown,
+        has_detour: bool,
+    ) {
         tracing::debug!(event = "circuit_lost", detail = %teardown);
         // The long backoff of a standby must not delay a move that is already scheduled.
         let is_urgent = self.get_urgent_time(now, key) != Instant::NEVER;
         let has_failed = |it: &Subflow| it.is_reported() || self.is_link_failing(now, self.circuits[it.circuit].link);
         let has_no_subflow = self.engine.sessions[key].subflows.iter().all(has_failed);
-        let is_site_unreachable = teardown.reason == Reason::RelayUnreachable && self.is_site_unreachable(key);
+        let is_site_unreachable = teardown.reason == Reason::RelayUnreachable && self.is_site_unreachable(now, key);
         let SessionState { route, excluded_connectors, .. } = &self.sessions[key];
         // A replica that is attached only to the entry relay has a path from another.
         let has_no_replica = teardown.reason == Reason::SiteOffline
@@ -227,7 +255,6 @@ impl Client {
                 .get_attached_connectors(&route.site)
                 .all(|name| excluded_connectors.contains(name) || self.select_last_relays(name).next().is_none());
         let is_full = teardown.reason == Reason::BufferLimit && self.sessions[key].token.is_none();
-        let has_detour = is_full && self.avoid_full_node(now, key, teardown);
         let (session, state) = (&self.engine.sessions[key], &mut self.sessions[key]);
         // Interrupted streams are to resume within seconds. Others can let a storm pass.
         let is_overloaded =
@@ -245,15 +272,16 @@ impl Client {
             false => (1000, 30_000),
         };
         let longest = Duration::from_millis(longest);
-        state.backoff.record_failure(now, Duration::from_millis(first), longest, &mut self.rng);
-        // An urgent build goes on elsewhere, since the node that refused is now penalized.
+        let retry_after = Duration::from_millis(teardown.retry_after_ms.into());
+        // The count of failures includes those of a relay's absence, which say nothing about how long it will be busy.
+        let max_delay =
+            if is_urgent && teardown.reason == Reason::Busy { longest.min(4 * retry_after) } else { longest };
+        let first = Duration::from_millis(first);
+        state.backoff.record_failure(now, first, max_delay.max(first), &mut self.rng);
+        // An urgent build goes on elsewhere, since the health table has the node that refused.
         let immediate_count = if teardown.reason == Reason::BufferLimit { LAST_RELAY_ATTEMPT_COUNT } else { 1 };
         if !is_urgent || (!has_detour && state.backoff.failure_count() > immediate_count) {
-            state.backoff.postpone(
-                now,
-                Duration::from_millis(teardown.retry_after_ms.into()).min(longest),
-                &mut self.rng,
-            );
+            state.backoff.postpone(now, retry_after.min(longest), &mut self.rng);
         }
         let is_connector_missing = is_site_unreachable
             || matches!(
@@ -279,20 +307,13 @@ impl Client {
         }
     }
 
-    /// Penalizes the node that has refused a new session for lack of memory. Returns whether another path may have room.
-    fn avoid_full_node(&mut self, now: Instant, key: SessionKey, teardown: &Teardown) -> bool {
-        let Some(name) = teardown.reporter.as_ref().filter(|it| self.directory.get_node(it.as_str()).is_some()) else {
-            return false;
-        };
-        // A first refusal adds only `SHORT_PENALTY`. Path selection takes a node with a longer one as a last resort.
-        let is_last_resort = self.is_penalized(now + SHORT_PENALTY, name);
-        let is_dialing = self.links.iter().any(|(_, link)| !link.is_welcomed());
-        self.penalize(name, now + FAILURE_PENALTY);
-        (!is_last_resort || is_dialing) && self.sessions[key].backoff.failure_count() < FULL_RELAY_ATTEMPT_COUNT
-    }
-
-    /// A lost entry is replaced at a random time while another answers, which spreads a failed relay's TLS handshakes.
-    pub(super) fn defer_replacement(&mut self, now: Instant) {
-        self.entries.replace_at = now + Duration::from_millis(1500).mul_f64(self.rng.random());
+    /// Whether a node has refused a new session for lack of memory, and another path may have room.
+    fn has_detour(&self, now: Instant, key: SessionKey, teardown: &Teardown) -> bool {
+        let (state, is_dialing) = (&self.sessions[key], self.links.iter().any(|(_, link)| !link.is_welcomed()));
+        // Path selection takes a node that has already failed only as a last resort.
+        teardown.reason == Reason::BufferLimit
+            && state.token.is_none()
+            && state.backoff.failure_count() < FULL_RELAY_ATTEMPT_COUNT
+            && teardown.reporter.as_ref().is_some_and(|node| is_dialing || !self.health.has_failed(now, node))
     }
 }

@@ -117,7 +117,7 @@ impl Client {
     /// Pings every link and asks for the newest directory, so that a snapshot one round trip later is current.
     pub fn refresh(&mut self, now: Instant) {
         self.check_all_links(now);
-        self.shorten_backoffs(now);
+        self.record_user_demand(now);
         self.entries.request_directories(None);
         self.request_tick();
     }

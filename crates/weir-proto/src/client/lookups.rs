@@ -9,6 +9,7 @@ use crate::{
     Instant,
     endpoint::SessionKey,
     link::LinkId,
+    time::Timer,
     wire::{Gossip, Reason},
 };
 
@@ -26,8 +27,8 @@ pub(super) struct Lookups {
     requested_at: Option<Instant>,
     /// The two relays that have answered the newest queries, and when those were sent. The newest is first.
     answers: Vec<(Instant, Name)>,
-    /// Until when a client without sessions keeps a second entry relay.
-    pub second_needed_until: Instant,
+    /// While it runs, a client without sessions keeps a second entry relay.
+    pub second_link_demand: Timer,
     /// The directory that the statuses, sessions and requests were last checked against.
     applied: Option<Arc<Directory>>,
     /// The links whose last answer has left out an update, with their relay's version.
@@ -47,7 +48,7 @@ impl Client {
     /// Starts to fetch the newest directory. [`Self::check_lookup`] has the result.
     pub fn start_lookup(&mut self, now: Instant) {
         self.lookups.requested_at = self.lookups.requested_at.max(Some(now));
-        self.shorten_backoffs(now);
+        self.record_user_demand(now);
         self.request_tick();
     }
 
@@ -128,7 +129,7 @@ impl Client {
         } else if let Some(since) = since {
             let answered = self.lookups.answers.first().filter(|(sent_at, _)| *sent_at >= since);
             self.entries.request_directories(answered.map(|(_, relay)| relay));
-            self.lookups.second_needed_until = now + SECOND_ENTRY_HOLD;
+            self.lookups.second_link_demand.set(now + SECOND_ENTRY_HOLD);
         } else if now - self.get_answer_time(0) > interval.clamp(MIN_REFRESH_INTERVAL, MAX_REFRESH_INTERVAL) {
             self.entries.request_directories(None);
         }

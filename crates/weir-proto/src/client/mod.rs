@@ -1,6 +1,6 @@
 //! The client: chooses entry relays, builds circuits, and keeps each session on those that work.
 
-mod blame;
+mod budget;
 mod builder;
 mod copies;
 mod credentials;
@@ -8,18 +8,21 @@ mod degradation;
 mod endorsements;
 mod entries;
 mod failures;
+mod health;
 mod inspect;
-mod isolation;
 mod lookups;
 mod moves;
 mod observations;
 mod opens;
-mod overload;
 mod planning;
+mod poll_timer;
 mod predecessors;
 mod refusals;
 mod requests;
+mod reviews;
+mod risk;
 mod sessions;
+mod sites;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -28,15 +31,16 @@ use slotmap::SecondaryMap;
 use weir_directory::{Directory, GroupId, Identity, Name, StatusTable};
 
 use self::{
+    budget::AttemptBudget,
     builder::CircuitState,
     endorsements::Endorsements,
     entries::Entries,
     failures::add_transit_time,
+    health::{HealthTable, Observation, Symptom},
     inspect::Ping,
-    isolation::Isolation,
     lookups::Lookups,
     observations::RelayReports,
-    overload::{Overload, PollTimer},
+    poll_timer::PollTimer,
     requests::{Request, Route},
     sessions::SessionState,
 };
@@ -114,23 +118,17 @@ pub struct Client {
     unresolved_streams: Vec<StreamKey>,
     lookups: Lookups,
     endorsements: Endorsements,
-    isolation: Isolation,
     relay_reports: RelayReports,
-    /// Relays and connectors to avoid, and until when.
-    penalties: BTreeMap<Name, Instant>,
-    /// Relays that may be slow, and until when other paths are preferred.
-    suspects: BTreeMap<Name, Instant>,
     /// Sites that had no attached connector, and until when they are polled instead of built to.
     offline_sites: BTreeMap<Name, Instant>,
-    /// The reporter and the neighbor in the last teardown for a link between relays.
-    last_failed_link: Option<(Name, Name)>,
     session_timers: TimerQueue<SessionKey>,
     /// For streams that have no session yet.
     memory_account: MemoryAccount,
     build_count: usize,
     /// How often the timeout of a build has been doubled.
     timeout_exponent: u32,
-    overload: Overload,
+    health: HealthTable,
+    attempts: AttemptBudget,
     poll_timer: PollTimer,
     pings: Vec<Ping>,
     subflow_statistics: SubflowStatistics,
@@ -183,16 +181,13 @@ impl Client {
             unresolved_streams: Vec::new(),
             lookups: Lookups::default(),
             endorsements: Endorsements::default(),
-            isolation: Isolation::default(),
             relay_reports: RelayReports::default(),
-            penalties: BTreeMap::new(),
-            suspects: BTreeMap::new(),
             offline_sites: BTreeMap::new(),
-            last_failed_link: None,
             session_timers: TimerQueue::default(),
             build_count: 0,
             timeout_exponent: 0,
-            overload: Overload::default(),
+            health: HealthTable::default(),
+            attempts: AttemptBudget::default(),
             poll_timer: PollTimer::default(),
             pings: Vec::new(),
             subflow_statistics: SubflowStatistics::default(),
@@ -224,13 +219,19 @@ impl Client {
         self.tick_at = Instant::ZERO;
     }
 
-    fn penalize(&mut self, name: &Name, until: Instant) {
-        let penalty = self.penalties.entry(name.clone()).or_default();
-        *penalty = until.max(*penalty);
+    /// The next tick replaces an entry relay at which circuits fail.
+    fn record_observation(&mut self, now: Instant, observation: Observation) {
+        if self.directory.get_node(observation.to.as_str()).is_none() {
+            return;
+        }
+        if self.entries.contains_relay(&observation.to) {
+            self.request_tick();
+        }
+        self.health.record_observation(now, observation);
     }
 
-    fn is_penalized(&self, now: Instant, name: &Name) -> bool {
-        self.penalties.get(name).is_some_and(|&until| now < until)
+    fn record_symptom(&mut self, now: Instant, node: &Name, symptom: Symptom) {
+        self.record_observation(now, Observation::at_node(node, symptom));
     }
 
     /// A running client advances at least once in each `SETTLED_TICK_INTERVAL`.
@@ -242,11 +243,9 @@ impl Client {
 
     fn run_tick(&mut self, now: Instant) {
         self.apply_directory(now);
-        self.penalties.retain(|_, until| now < *until);
         self.offline_sites.retain(|_, until| now < *until);
         self.statuses.remove_expired(crate::gossip::get_uptime(now));
-        self.suspects.retain(|_, until| now < *until);
-        self.isolation.remove_expired(now);
+        self.health.remove_expired(now);
         self.update_heartbeats(now);
         self.record_session_use(now);
         let entries_due_at = self.maintain_entries(now);
@@ -254,7 +253,9 @@ impl Client {
         let is_settled = self.maintain_lookups(now) & self.maintain_pings(now);
         self.tick_at = match is_settled {
             false => self.poll_timer.get_next_time(now),
-            true if now < self.overload.ends_at() => self.overload.ends_at().min(now + SETTLED_TICK_INTERVAL),
+            true if self.attempts.is_congested(now) => {
+                self.attempts.get_congestion_end().min(now + SETTLED_TICK_INTERVAL)
+            }
             true => now + SETTLED_TICK_INTERVAL,
         }
         .min(entries_due_at.min(requests_due_at));
@@ -376,7 +377,7 @@ impl Node for Client {
         match incoming {
             Incoming::Cells { circuit, lane, load, payloads, .. } => {
                 self.engine.record_path_load(now, circuit, load);
-                self.overload.record_mark(now, load, &mut self.rng);
+                self.attempts.record_mark(now, load, &mut self.rng);
                 failure = self.handle_cells(now, circuit, lane, payloads).err().map(|reason| (circuit, reason));
             }
             Incoming::Created { circuit, handshake } => {

@@ -10,10 +10,11 @@ use weir_directory::{
     path::{find_common_points, is_clearly_lower},
 };
 
-use super::{Client, planning::MIN_BYPASS_DELAY};
+use super::{Client, budget::Priority, health::Symptom, planning::MIN_BYPASS_DELAY};
 use crate::{
     Instant,
     endpoint::{CircuitKey, MAX_SUBFLOW_COUNT, SessionEvent, SessionKey, Subflow, SubflowState},
+    time::Timer,
     wire::{Lane, Reason, Routing},
 };
 
@@ -32,7 +33,7 @@ const SHARED_LOSS_MEMORY: Duration = Duration::from_secs(20);
 /// A session that works moves only to a subflow that has answered this recently.
 const MAX_ANSWER_AGE: Duration = Duration::from_secs(1);
 /// How long a stall or a late reply counts as the subflow's present condition.
-const LATENESS_MEMORY: Duration = Duration::from_secs(2);
+pub(super) const LATENESS_MEMORY: Duration = Duration::from_secs(2);
 /// Statuses take this long to show the degradation that has caused a move.
 const STATUS_DELAY: Duration = Duration::from_secs(10);
 const SHARED_LOSS_DAMPING: u32 = 4;
@@ -83,7 +84,8 @@ pub struct SubflowStatistics {
 pub(super) struct MoveHistory {
     recent_count: u32,
     moved_at: Instant,
-    shared_loss_until: Instant,
+    /// While it runs, late replies are taken for losses of the access link.
+    shared_loss: Timer,
     /// A cumulative sum of how much later the preferred subflow's replies are than the alternative's.
     excess_delay: Duration,
     /// The highest RTT of the preferred subflow since the alternative's last sample, and that sample.
@@ -97,7 +99,7 @@ pub(super) struct MoveHistory {
 
 impl MoveHistory {
     fn is_loss_shared(&self, now: Instant) -> bool {
-        now < self.shared_loss_until
+        self.shared_loss.is_running(now)
     }
 
     fn count_recent_moves(&self, now: Instant) -> u32 {
@@ -163,18 +165,18 @@ impl Client {
                     if is_masked && state.copies.is_copying() {
                         state.review.request_third(now);
                     }
-                } else if self.circuits.get(circuit).is_some_and(|it| now >= it.avoided_until) {
+                } else if self.circuits.get(circuit).is_some_and(|it| !it.avoidance.is_running(now)) {
                     let shares_relay = |circuit: CircuitKey| {
                         let mut relays = self.circuits[circuit].path.iter().flat_map(|path| &path.relays);
                         relays.any(|relay| session.routing.relays.contains(relay))
                     };
                     // A relay of the preferred path explains the loss as well, so a disjoint subflow decides if there is one.
                     if !shares_relay(circuit) || session.subflows.iter().all(|it| shares_relay(it.circuit)) {
-                        state.moves.shared_loss_until = now + SHARED_LOSS_MEMORY;
+                        state.moves.shared_loss.set(now + SHARED_LOSS_MEMORY);
                     }
                 }
                 if let Some(state) = self.circuits.get_mut(circuit) {
-                    (state.masked_count, state.lossy_until) = (0, now + MOVE_MEMORY);
+                    (state.masked_count, state.late_reply_at) = (0, Some(now));
                 }
                 if !is_masked {
                     self.check_all_links(now);
@@ -182,7 +184,7 @@ impl Client {
             }
             SessionEvent::Stalled { circuit, lane, is_repeated } => {
                 let has_timely_alternative = session.subflows.iter().skip(1).any(|it| {
-                    let was_late = now + (MOVE_MEMORY - LATENESS_MEMORY) < self.circuits[it.circuit].lossy_until;
+                    let was_late = self.circuits[it.circuit].was_late_within(now, LATENESS_MEMORY);
                     !was_late && !it.is_suspect() && it.answered_at != Instant::ZERO
                 });
                 if Some(circuit) == preferred
@@ -191,7 +193,7 @@ impl Client {
                     state.moves.stalled_lane = Some(lane);
                 }
                 if let Some(state) = self.circuits.get_mut(circuit) {
-                    state.stalled_until = now + LATENESS_MEMORY;
+                    state.stalled_at = Some(now);
                 }
             }
             SessionEvent::Recovered => {}
@@ -247,11 +249,12 @@ impl Client {
             let is_explained = self.is_link_silent(self.circuits[current].link);
             let relays = self.get_path(current).filter(|_| !is_explained).map(|path| path.relays.clone());
             let relays = relays.into_iter().flatten();
-            relays.for_each(|relay| _ = self.suspects.insert(relay, now + MOVE_MEMORY));
-            self.circuits[current].avoided_until = now + MOVE_MEMORY;
+            relays.for_each(|relay| self.record_symptom(now, &relay, Symptom::Slow));
+            self.circuits[current].avoidance.set(now + MOVE_MEMORY);
             // What it still holds would compete with the repetition of the same data.
             self.circuits[current].is_draining |= matches!(next, Some((_, MoveReason::Stalled(Lane::Bulk))));
             self.entries.invalidate_statuses(&self.sessions[key].route.site);
+            self.spend_session_token(now, Priority::Urgent);
             let moves = &mut self.sessions[key].moves;
             moves.recent_count = moves.count_recent_moves(now) + 1;
             moves.moved_at = now;
@@ -265,7 +268,7 @@ impl Client {
             state.moves = MoveHistory {
                 recent_count: state.moves.recent_count,
                 moved_at: state.moves.moved_at,
-                shared_loss_until: state.moves.shared_loss_until,
+                shared_loss: state.moves.shared_loss,
                 planned_from: matches!(next, Some((_, MoveReason::Planned))).then_some(current),
                 ..MoveHistory::default()
             };
@@ -294,7 +297,7 @@ impl Client {
         let rtt = self.engine.sessions[key].rtt();
         let is_lossless = |it: &&Subflow| {
             let state = &self.circuits[it.circuit];
-            state.masked_count >= MAX_MASKED_COUNT << u8::from(now < state.lossy_until)
+            state.masked_count >= MAX_MASKED_COUNT << u8::from(state.was_late_within(now, MOVE_MEMORY))
                 && !is_clearly_lower(rtt, it.rtt())
         };
         if let Some(subflow) = alternatives.find(is_lossless) {
@@ -306,7 +309,7 @@ impl Client {
         moves.excess_delay = moves.excess_delay.min(MAX_SAMPLE_EXCESS);
         // A stall may come from the access link, so its moves are spaced like the others.
         let spacing = if matches!(reason, MoveReason::Slower) { threshold } else { threshold.min(MAX_DAMPED_WAIT) };
-        if now < moves.moved_at + spacing {
+        if now < (moves.moved_at + spacing).max(self.attempts.get_ready_time(now, Priority::Urgent)) {
             return None;
         }
         // Only the first alternative has been compared.
@@ -353,13 +356,14 @@ impl Client {
         }
         let is_better = |subflow: &&Subflow| {
             let other = &self.circuits[subflow.circuit];
-            let is_proven =
-                now >= other.avoided_until && subflow.answered_at != Instant::ZERO && !subflow.is_intermittent(now);
+            let is_proven = !other.avoidance.is_running(now)
+                && subflow.answered_at != Instant::ZERO
+                && !subflow.is_intermittent(now);
             let is_shorter = is_clearly_lower(other.delay, state.delay)
                 && !is_clearly_lower(preferred.rtt(), subflow.rtt())
                 && (now - moves.moved_at > STATUS_DELAY || is_clearly_lower(subflow.rtt(), preferred.rtt()));
             let avoids_relay = |relay| other.path.as_ref().is_some_and(|path| !path.relays.contains(relay));
-            let is_relief = now < state.avoided_until
+            let is_relief = state.avoidance.is_running(now)
                 && state.shedding_relay.as_ref().is_some_and(avoids_relay)
                 && !is_clearly_lower(state.delay, other.delay);
             self.is_draining(preferred.circuit) || (is_proven && (is_shorter || is_relief))
@@ -411,14 +415,15 @@ impl Client {
             let state = &self.circuits[subflow.circuit];
             let shared_count = state.path.iter().flat_map(|path| &path.relays).filter(|it| relays.contains(it)).count();
             let is_leaving = self.is_draining(subflow.circuit) || self.is_link_silent(state.link);
-            let (is_degraded, is_avoided) = (self.is_degraded(now, subflow), now < state.avoided_until);
+            let (is_degraded, is_avoided) = (self.is_degraded(now, subflow), state.avoidance.is_running(now));
             (subflow.circuit != preferred, is_leaving, is_degraded, is_avoided, shared_count, state.delay, subflow.id)
         });
         // A copy on a much longer path would arrive after the retransmission.
         let max_rtt = 2 * subflows[0].rtt() + Duration::from_millis(100);
         let is_copying = self.sessions[key].copies.is_copying();
         let copy_count = subflows[1..].iter().take_while(|it| is_copying && it.rtt() <= max_rtt).count();
-        let are_all_lossy = subflows[..=copy_count].iter().all(|it| now < self.circuits[it.circuit].lossy_until);
+        let are_all_lossy =
+            subflows[..=copy_count].iter().all(|it| self.circuits[it.circuit].was_late_within(now, MOVE_MEMORY));
         let delays_ms = if are_all_lossy { SPACED_COPY_DELAYS_MS } else { COPY_DELAYS_MS };
         let copy_delays_ms = delays_ms.into_iter().take(copy_count).collect();
         Routing {

@@ -19,7 +19,7 @@ const REFUSAL_MARGIN: Duration = Duration::from_secs(2);
 /// TCP repeats a SYN.
 const MAX_OPEN_OUTAGE: Duration = Duration::from_secs(90);
 /// How long a stream waits while no relay at all can be reached, and the same once several dials have failed.
-const OFFLINE_TIMEOUT: Duration = Duration::from_secs(12);
+pub(super) const OFFLINE_TIMEOUT: Duration = Duration::from_secs(12);
 pub(super) const KNOWN_OFFLINE_TIMEOUT: Duration = Duration::from_secs(4);
 /// How long it waits for a renewal when relays refuse the credential.
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(5);
@@ -111,7 +111,7 @@ impl Client {
             },
         );
         if !self.is_online() {
-            self.shorten_backoffs(now);
+            self.record_user_demand(now);
             self.request_tick();
         }
         self.route_stream(now, key);

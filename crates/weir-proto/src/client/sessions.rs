@@ -7,7 +7,7 @@ use weir_directory::{Name, path::Path};
 
 use super::{
     Client, Route, copies::CopyPolicy, degradation::DegradedPeriod, moves::MoveHistory, observations::ConnectorWatch,
-    planning::Review,
+    reviews::Review,
 };
 use crate::{
     Instant,
@@ -28,8 +28,6 @@ pub(super) struct SessionState {
     pub next_subflow_id: u32,
     /// Spaces builds after failed ones.
     pub backoff: Backoff,
-    /// Until when the last build around suspect subflows counts as recent.
-    pub bypass_expires_at: Instant,
     pub degraded_period: DegradedPeriod,
     pub review: Review,
     pub moves: MoveHistory,
@@ -65,7 +63,6 @@ impl Client {
             builds: Vec::new(),
             next_subflow_id: 0,
             backoff: Backoff::default(),
-            bypass_expires_at: Instant::ZERO,
             degraded_period: DegradedPeriod::default(),
             review: Review::default(),
             moves: MoveHistory::default(),

@@ -6,16 +6,12 @@ use std::time::Duration;
 pub(crate) const RESUME_TIMEOUT: Duration = Duration::from_millis(4500);
 /// The time that a client needs to dial and build again, which takes 7 round trips, over a satellite link.
 pub(crate) const RECONNECT_TIMEOUT: Duration = Duration::from_secs(8);
-/// Dialing and building take 7 round trips, and a proxy adds up to 3.
-pub(crate) const REDIAL_ROUND_TRIPS: u32 = 10;
 /// A killed process closes its sockets only after its memory is freed, which takes this long on a busy host.
 pub(crate) const MIN_DETECTION_DELAY: Duration = Duration::from_millis(400);
 /// Heartbeats find a silent link within this time. A teardown that claims more cannot shorten a lease further.
 pub(crate) const MAX_DETECTION_DELAY: Duration = Duration::from_millis(3200);
 /// Behind a long queue, an endpoint notices a silence later than that. Its own measurement counts up to this time.
 pub(crate) const MAX_MEASURED_SILENCE: Duration = Duration::from_millis(4300);
-/// A dial that gets no answer fails after this time, which is the timeout of one step of the dialer.
-pub(crate) const DIAL_TIMEOUT: Duration = Duration::from_secs(10);
 /// Assumed for a relay whose region has not been measured.
 pub(crate) const UNKNOWN_RTT: Duration = Duration::from_millis(500);
 

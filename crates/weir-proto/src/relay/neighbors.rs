@@ -364,6 +364,9 @@ impl Relay {
             && matches!(reason, CloseReason::Silent | CloseReason::ConnectionLost);
         if was_silent {
             self.infrastructure_links.iter().for_each(|&id| self.links.check_liveness(now, id));
+        } else if reason == CloseReason::Silent && closed.is_welcomed() {
+            // Pings passed, so a bulk connection has stalled. Idle ones that failed with it would each stall a new circuit.
+            self.infrastructure_links.iter().for_each(|&id| self.links.check_bulk_connections(now, id));
         }
         let Some(neighbor) = self.neighbors.get_mut(name).filter(|neighbor| neighbor.link == Some(id)) else { return };
         let is_alternative = |link: &Link<_>| {

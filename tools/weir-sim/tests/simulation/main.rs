@@ -16,6 +16,7 @@ mod limits;
 mod memory;
 mod paths;
 mod rate_control;
+mod recovery;
 mod robustness;
 mod routing;
 mod saturation;

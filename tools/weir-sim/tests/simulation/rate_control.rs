@@ -348,6 +348,7 @@ fn connections_that_loss_has_added_retire_and_return() -> TestResult {
 /// Open bugs. Each test is expected to fail.
 mod known_issues {
     use super::*;
+    use crate::support::assert_failing_seeds;
 
     /// A link takes the other links' queue for TCP's, and competes with it. The first seeds have shown that before.
     #[test]
@@ -356,11 +357,15 @@ mod known_issues {
         [190, 238, 128, 201].into_iter().chain(0..600).try_for_each(check_shared_fifo_delay).unwrap();
     }
 
+    /// A seed also passes if a lost packet moves the session of the run without a drain.
     #[test]
-    #[should_panic(expected = "the move delayed the download")]
     fn a_move_on_a_long_path_keeps_the_rate() {
+        assert_failing_seeds(0..4, [1, 2, 3], "the move delayed the download", check_move_on_long_path);
+    }
+
+    fn check_move_on_long_path(seed: u64) -> TestResult {
         let [expected_time, time] = [false, true].map(|has_move| {
-            let (mut simulation, client) = start_simulation(create_topology(6), 0).unwrap();
+            let (mut simulation, client) = start_simulation(create_topology(6), seed).unwrap();
             simulation.expectation = Expectation::Safety;
             simulation.update_port(client, |_| "rate=50 delay=350".parse().unwrap());
             let keystrokes = simulation.add_stream(StreamPlan::keystrokes(client, 0, seconds(100), 2));
@@ -371,5 +376,6 @@ mod known_issues {
             measure_download_time(&mut simulation, client).unwrap()
         });
         assert!(time < expected_time + seconds(3), "the move delayed the download from {expected_time:?} to {time:?}");
+        Ok(())
     }
 }

@@ -114,20 +114,16 @@ mod known_issues {
         assert_failing_seeds(seeds.to_vec(), expected_seeds.to_vec(), &format!("shows {issue:?}"), check);
     }
 
-    /// Delays behind a degraded relay among three, which are outside their classes.
+    /// Delays behind a degraded relay among three, which were outside their classes.
     #[test]
     fn no_degraded_relay_among_three_fails_a_run() {
-        assert_seeds_outside_classes(
-            &[530071986, 560000590, 560002092, 560017596],
-            &[530071986, 560000590],
-            "for more than 5 s",
-        );
+        assert_seeds_outside_classes(&[530071986, 560000590, 560002092, 560017596], &[], "for more than 5 s");
     }
 
     #[test]
     fn no_random_scenario_fails_outside_the_known_classes() {
         let seeds = [700040292, 700052862, 700090445, 700136302, 700144730, 700158766, 700160966, 700176142, 700192602];
-        assert_seeds_outside_classes(&seeds, &[700040292, 700144730], "for more than 5 s");
+        assert_seeds_outside_classes(&seeds, &[700040292], "for more than 5 s");
     }
 
     #[test]
@@ -140,7 +136,7 @@ mod known_issues {
     fn no_delay_on_a_long_path_fails_a_run() {
         assert_seeds_outside_classes(
             &[540012320, 540013934, 550044060, 550059076, 550061696],
-            &[540013934, 550059076],
+            &[540013934],
             "for more than 5 s",
         );
     }
@@ -148,17 +144,13 @@ mod known_issues {
     #[test]
     fn a_stream_on_a_long_path_resumes_within_5_seconds() {
         let seeds = [70002172, 70002178, 70002490, 70003024, 70004086, 70005314];
-        assert_seeds_in_class(KnownIssue::DelayOnLongPath, &seeds, &[70002178, 70002490, 70003024, 70004086, 70005314]);
+        assert_seeds_in_class(KnownIssue::DelayOnLongPath, &seeds, &[70002178, 70004086]);
     }
 
     #[test]
     fn data_flows_within_5_seconds_of_a_degradation() {
         let seeds = [70000082, 70000874, 70001464, 70003028, 70003138, 70005274];
-        assert_seeds_in_class(
-            KnownIssue::DelayByDegradedRelay,
-            &seeds,
-            &[70000082, 70000874, 70001464, 70003138, 70005274],
-        );
+        assert_seeds_in_class(KnownIssue::DelayByDegradedRelay, &seeds, &[70000874, 70001464, 70003138, 70005274]);
     }
 
     #[test]

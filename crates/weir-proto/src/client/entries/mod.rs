@@ -5,6 +5,7 @@
 
 mod dialing;
 mod queries;
+mod search;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -16,19 +17,17 @@ use weir_directory::{
     path::{PathCost, PathModel},
 };
 
+use self::search::Search;
 use super::{
     Client,
     refusals::{REFUSAL_QUORUM, Refusals},
+    risk::RiskView,
 };
 use crate::{
     Instant,
-    endpoint::{
-        CircuitKey,
-        timeouts::{DIAL_TIMEOUT, RESUME_TIMEOUT, UNKNOWN_RTT},
-    },
+    endpoint::timeouts::UNKNOWN_RTT,
     link::{Link, LinkHealth, LinkId},
-    time::Backoff,
-    wire::CloseReason,
+    time::{Backoff, Timer},
 };
 
 /// For a link that carries streams.
@@ -37,34 +36,30 @@ const ACTIVE_HEARTBEAT: Duration = Duration::from_secs(1);
 const IDLE_HEARTBEAT: Duration = Duration::from_secs(25);
 /// A late link is replaced only after this much silence, because cellular links often stall for less.
 const MIN_REPLACEMENT_SILENCE: Duration = Duration::from_secs(1);
+/// See [`Client::get_drain_time`].
+const DRAIN_FACTOR: u32 = 8;
 const SLOW_LINK_MARGIN: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub(super) struct Entries {
+    /// The links and the pending dials, oldest first.
     list: Vec<Entry>,
-    backoffs: BTreeMap<Name, Backoff>,
     region_rtts: BTreeMap<Name, Duration>,
-    next_dial_at: Instant,
-    /// When a user last made a request while no relay could be heard.
-    requested_at: Instant,
-    recent_dials: Vec<(Name, Instant)>,
-    /// By relay: when a recent dial failed before its timeout.
-    refused_dials: BTreeMap<Name, Instant>,
-    /// By relay: how many dials have ended without an answer since there were last enough links.
-    unanswered_dial_counts: BTreeMap<Name, usize>,
+    /// The region of the nearest link when there were last enough.
+    home_region: Option<Name>,
+    search: Search,
+    /// When the last dial of a search started.
+    dialed_at: Instant,
     /// See [`Client::defer_replacement`].
-    pub replace_at: Instant,
-    pub third_needed_until: Instant,
+    replacement_delay: Timer,
+    /// While it runs, a client without sessions dials as often as one with sessions.
+    user_demand: Timer,
     /// Spaces the dials for a nearer entry relay, since the new link may turn out to be no better.
     improvement_backoff: Backoff,
     /// The RTT of the last link that worked.
     last_rtt: Duration,
-    /// How long the last successful dial took.
-    last_dial_time: Duration,
     /// When this client last had links, and all were silent.
     silent_at: Instant,
-    /// The relays whose connections have recently failed, and when.
-    closed_links: Vec<(Name, Instant)>,
     pub refusals: Refusals,
     /// Since a relay last admitted this client: how many dials have failed.
     failed_dial_count: usize,
@@ -73,18 +68,13 @@ pub(super) struct Entries {
 struct Entry {
     link: LinkId,
     name: Name,
-    /// The relay is draining. Sessions move off, and then the link closes.
-    is_retiring: bool,
-    /// The link was dialed with a credential that has been renewed since. It retires once another has been admitted.
-    is_superseded: bool,
+    state: EntryState,
     /// A session has asked for this link, although there were enough.
     is_requested: bool,
     /// The other links have been pinged because this one's reply is late.
     is_late: bool,
     /// When the link connected, until it has had a circuit.
-    used_at: Instant,
-    /// When another connection to the same relay was last dialed.
-    redialed_at: Instant,
+    unused_since: Option<Instant>,
     build_failed_at: Instant,
     answered_sites: BTreeMap<Name, Instant>,
     /// The sites of the query that awaits its answer, and when it was sent.
@@ -92,11 +82,19 @@ struct Entry {
     next_query: Option<BTreeSet<Name>>,
 }
 
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum EntryState {
+    Active,
+    /// The link was dialed with a credential that has been renewed since. It retires once another has been admitted.
+    Superseded,
+    /// Sessions move off, and then the link closes.
+    Retiring,
+}
+
 impl Entries {
     /// The credential has changed. The links and circuits of the old one are replaced before it ends.
     pub fn clear_refusals(&mut self) {
-        self.list.iter_mut().for_each(|entry| entry.is_superseded = true);
-        self.backoffs.clear();
+        self.list.iter_mut().for_each(|entry| entry.state = entry.state.max(EntryState::Superseded));
         self.refusals = Refusals::default();
     }
 
@@ -117,7 +115,7 @@ impl Entries {
     }
 
     pub fn is_retiring(&self, link: LinkId) -> bool {
-        self.find(link).is_none_or(|entry| entry.is_retiring)
+        self.find(link).is_none_or(|entry| entry.state == EntryState::Retiring)
     }
 
     pub fn record_build_failure(&mut self, now: Instant, link: LinkId) {
@@ -131,6 +129,7 @@ impl Client {
     /// The driver measures these when it starts and when the client has been offline.
     pub fn set_region_rtts(&mut self, region_rtts: BTreeMap<Name, Duration>) {
         (self.entries.region_rtts, self.entries.improvement_backoff) = (region_rtts, Backoff::default());
+        self.entries.home_region = None;
         self.request_tick();
     }
 
@@ -146,7 +145,7 @@ impl Client {
     fn is_link_lost(&self, now: Instant, id: LinkId) -> bool {
         self.get_health(now, id) >= LinkHealth::Late
             && self.links.get(id).is_none_or(|link| {
-                link.is_silent() || link.get_ping_age(now) >= MIN_REPLACEMENT_SILENCE + self.overload.get_delay(now)
+                link.is_silent() || link.get_ping_age(now) >= MIN_REPLACEMENT_SILENCE + self.attempts.get_delay(now)
             })
     }
 
@@ -156,7 +155,7 @@ impl Client {
         let is_heard = |other: &Link<_>| {
             other.get_health(now) == LinkHealth::Responsive && other.last_received_at() >= link.overdue_at()
         };
-        link.is_overdue(now - self.overload.get_delay(now)) && self.links.iter().any(|(_, other)| is_heard(other))
+        link.is_overdue(now - self.attempts.get_delay(now)) && self.links.iter().any(|(_, other)| is_heard(other))
     }
 
     /// Whether another good link would finish a new circuit before this one has finished a hop.
@@ -192,47 +191,28 @@ impl Client {
     fn is_good(&self, now: Instant, entry: &Entry) -> bool {
         self.get_health(now, entry.link) != LinkHealth::Dialing
             && !self.is_link_lost(now, entry.link)
-            && !entry.is_retiring
-            && !entry.is_superseded
-            && !self.is_penalized(now, &entry.name)
+            && entry.state == EntryState::Active
+            // The link itself shows whether its relay is silent.
+            && !self.health.has_symptom(now, &entry.name, |symptom| !symptom.is_silence())
     }
 
-    /// The entry relays whose reply is late on all their links.
-    pub(super) fn select_unresponsive_entries(&self, now: Instant) -> Vec<&Name> {
-        let has_health = |name: &Name, health| {
-            self.entries.list.iter().any(|it| it.name == *name && self.get_health(now, it.link) == health)
-        };
-        let late = self.entries.list.iter().filter(|entry| self.get_health(now, entry.link) >= LinkHealth::Late);
-        late.map(|entry| &entry.name).filter(|name| !has_health(name, LinkHealth::Responsive)).collect()
-    }
-
-    /// The relays to which a dial is late.
-    pub(super) fn list_late_dials(&self, now: Instant) -> Vec<&Name> {
-        let dials = self.links.iter().map(|(_, link)| link).filter(|link| !link.is_connected());
-        dials.filter(|link| now - link.created_at() > self.get_dial_time()).map(|link| &link.peer().name).collect()
-    }
-
-    /// The regions in which several relays are late and none answers, while a relay of another region does.
-    pub(super) fn list_silent_regions(&self, now: Instant) -> Vec<&Name> {
-        if self.links.iter().all(|(_, link)| link.get_health(now) != LinkHealth::Responsive) {
-            return Vec::new();
-        }
-        self.list_failed_regions(
+    /// Without `late_circuits`, it rates relays for a circuit that no stream waits for.
+    pub(super) fn create_risk_view<'a>(&'a self, now: Instant, late_circuits: Option<Vec<&'a [Name]>>) -> RiskView<'a> {
+        let links = || self.links.iter().map(|(_, link)| (link, link.get_health(now)));
+        let responsive = links().filter(|(_, health)| *health == LinkHealth::Responsive);
+        let heard_entries: Vec<_> = responsive.map(|(link, _)| (&link.peer().name, link.last_received_at())).collect();
+        let late = links().filter(|(_, health)| *health >= LinkHealth::Late).map(|(link, _)| &link.peer().name);
+        let late_entries = late.filter(|name| heard_entries.iter().all(|(heard, _)| heard != name)).collect();
+        let get_region = Box::new(|relay: &Name| self.get_region(relay));
+        RiskView {
             now,
-            self.select_unresponsive_entries(now).into_iter().chain(self.list_late_dials(now)),
-        )
-    }
-
-    /// The regions that have several of `failed_relays`, and no relay with a responsive link.
-    fn list_failed_regions<'a>(&'a self, now: Instant, failed_relays: impl Iterator<Item = &'a Name>) -> Vec<&'a Name> {
-        let mut relays_by_region = BTreeMap::<_, BTreeSet<_>>::new();
-        for relay in failed_relays {
-            relays_by_region.entry(self.get_region(relay)).or_default().insert(relay);
+            get_region,
+            regions: Default::default(),
+            health: &self.health,
+            heard_entries,
+            late_entries,
+            late_circuits,
         }
-        for (_, link) in self.links.iter().filter(|(_, link)| link.get_health(now) == LinkHealth::Responsive) {
-            relays_by_region.remove(&self.get_region(&link.peer().name));
-        }
-        relays_by_region.into_iter().filter(|(_, relays)| relays.len() > 1).filter_map(|(region, _)| region).collect()
     }
 
     pub(super) fn get_region(&self, relay: &Name) -> Option<&Name> {
@@ -245,6 +225,17 @@ impl Client {
         let links = self.links.iter().map(|(_, link)| link).filter(|link| self.get_region(&link.peer().name) == region);
         let measured = region.and_then(|region| self.entries.region_rtts.get(region)).copied();
         links.filter_map(Link::min_rtt).chain(measured).min().unwrap_or(UNKNOWN_RTT)
+    }
+
+    /// Returns the delay in the access link's queue, which all links share.
+    pub(super) fn get_access_delay(&self) -> Duration {
+        let links = self.links.iter().map(|(_, link)| link).filter(|link| !link.is_silent());
+        links.filter_map(|link| Some(link.rtt().saturating_sub(link.min_rtt()?))).min().unwrap_or_default()
+    }
+
+    /// How long spare links and circuits wait after a failure, while the repeated data needs a full access link.
+    pub(super) fn get_drain_time(&self) -> Duration {
+        DRAIN_FACTOR * self.get_access_delay()
     }
 
     fn rate_entry(&self, model: &PathModel<'_>, relay: &Name) -> PathCost {
@@ -265,7 +256,7 @@ impl Client {
             let is_doubtful = !self.is_good(now, entry) || entry.is_late || get_excess_delay(entry) > max_excess;
             (
                 self.has_faster_entry(now, entry.link),
-                is_doubtful.then_some((entry.is_retiring, entry.is_late, entry.build_failed_at)),
+                is_doubtful.then_some((entry.state == EntryState::Retiring, entry.is_late, entry.build_failed_at)),
                 self.rate_entry(model, &entry.name),
             )
         });
@@ -329,19 +320,6 @@ impl Client {
         links.map(Link::overdue_at).min().unwrap_or(Instant::NEVER)
     }
 
-    pub(super) fn handle_entry_connected(&mut self, now: Instant, id: LinkId) {
-        let Some(link) = self.links.get(id) else { return };
-        let name = &link.peer().name;
-        self.entries.closed_links.retain(|(_, closed_at)| now - *closed_at < RESUME_TIMEOUT);
-        let rtt = Some(self.entries.last_rtt).filter(|rtt| !rtt.is_zero()).unwrap_or_else(|| self.get_relay_rtt(name));
-        // A dial that has waited out an outage or a sleep says nothing about the relay's load.
-        if link.created_at() > self.get_last_silence() {
-            self.overload.record_delay(now, now - (link.created_at() + 4 * rtt), &mut self.rng);
-        }
-        self.entries.last_dial_time = now - link.created_at();
-        self.entries.find_mut(id).into_iter().for_each(|entry| entry.used_at = now);
-    }
-
     pub(super) fn handle_entry_revived(&mut self, now: Instant, id: LinkId) {
         let circuits: Vec<_> = self.links.get(id).into_iter().flat_map(Link::circuits).collect();
         for circuit in circuits {
@@ -352,87 +330,8 @@ impl Client {
         }
     }
 
-    pub(super) fn handle_welcome(&mut self, now: Instant, id: LinkId) {
-        if let Some(entry) = self.entries.find(id) {
-            tracing::info!(event = "relay_connected", relay = %entry.name);
-            let name = entry.name.clone();
-            self.entries.backoffs.remove(&name);
-            self.entries.refusals.record_admission(now, &name);
-        }
-        self.entries.failed_dial_count = 0;
-        if self.entries.find(id).is_some_and(|entry| !entry.is_superseded)
-            && self.entries.list.iter().any(|entry| entry.is_superseded && !entry.is_retiring)
-        {
-            self.entries.list.iter_mut().for_each(|entry| entry.is_retiring |= entry.is_superseded);
-            self.request_tick();
-            self.wake_all_sessions(now);
-        }
-        self.continue_reviews(now);
-    }
-
-    pub(super) fn handle_entry_closed(
-        &mut self,
-        now: Instant,
-        id: LinkId,
-        link: &Link<CircuitKey>,
-        reason: CloseReason,
-        is_remote: bool,
-    ) {
-        let name = &link.peer().name;
-        self.entries.list.retain(|entry| entry.link != id);
-        if !link.is_connected() {
-            self.record_unfinished_dial(name, now - link.created_at());
-        }
-        if reason == CloseReason::Idle && !is_remote {
-            return;
-        }
-        if link.is_connected() {
-            tracing::warn!(event = "link_closed", peer = %name, %reason, is_remote, circuits = link.circuit_count());
-            self.check_all_links(now);
-            self.defer_replacement(now);
-        } else if !matches!(reason, CloseReason::Unavailable { .. }) {
-            // A relay that refuses a dial as busy has been reached.
-            self.entries.failed_dial_count += usize::from(!self.is_online());
-            if now - link.created_at() < DIAL_TIMEOUT {
-                self.record_refused_dial(now, name);
-            }
-        }
-        if link.is_welcomed() && matches!(reason, CloseReason::ConnectionLost | CloseReason::Silent) {
-            self.entries.closed_links.retain(|(closed, _)| closed != name);
-            self.entries.closed_links.push((name.clone(), now));
-        }
-        // Without streams to hold, an offline client has no reason to retry quickly.
-        let longest = Duration::from_secs(if self.sessions.is_empty() { 30 } else { 2 });
-        let backoff = self.entries.backoffs.entry(name.clone()).or_default();
-        backoff.record_failure(now, Duration::from_millis(200), longest, &mut self.rng);
-        match reason {
-            CloseReason::Unavailable { retry_after_ms } => {
-                // A relay that is only starting or draining says so after its handshake.
-                if !link.is_connected() {
-                    self.overload.record_delay(now, Duration::from_millis(retry_after_ms.into()) / 2, &mut self.rng);
-                }
-                backoff.postpone(now, Duration::from_millis(retry_after_ms.min(10_000).into()), &mut self.rng);
-            }
-            CloseReason::Refused(error) => {
-                backoff.postpone(now, Duration::from_secs(5), &mut self.rng);
-                self.entries.refusals.record_refusal(now, name, error, false);
-            }
-            _ => {}
-        }
-    }
-
-    /// A user is waiting, so relays that failed long ago are tried again at once.
-    pub(super) fn shorten_backoffs(&mut self, now: Instant) {
-        if !self.is_online() && self.refusal().is_none() {
-            self.entries.backoffs.retain(|_, backoff| backoff.is_due(now + Duration::from_secs(2)));
-            self.entries.requested_at = now;
-        }
-    }
-
     pub(super) fn retire_entry(&mut self, id: LinkId) {
-        if let Some(entry) = self.entries.find_mut(id).filter(|entry| !entry.is_retiring) {
-            entry.is_retiring = true;
-            self.request_tick();
-        }
+        self.entries.find_mut(id).into_iter().for_each(|entry| entry.state = EntryState::Retiring);
+        self.request_tick();
     }
 }

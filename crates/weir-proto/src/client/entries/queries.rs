@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use weir_directory::{Directory, DirectoryError, Name, Scope, Update};
 
-use super::Entries;
+use super::{Entries, EntryState};
 use crate::{
     Instant,
     client::{Client, builder::has_connector},
@@ -14,7 +14,6 @@ use crate::{
 };
 
 const MAX_SITES_PER_QUERY: usize = 8;
-const UNREACHABLE_PENALTY: Duration = Duration::from_secs(5);
 
 impl Entries {
     pub fn has_statuses(&self, now: Instant, link: LinkId, site: &Name, max_age: Duration) -> bool {
@@ -146,17 +145,13 @@ impl Client {
             gossip.relay_shortage,
             &gossip.unreachable_relays,
         );
-        for name in &gossip.unreachable_relays {
-            // This client has its own evidence about its entry relays.
-            if self.directory.get_node(name.as_str()).is_some() && !self.entries.contains_relay(name) {
-                self.penalize(name, now + UNREACHABLE_PENALTY);
-            }
-        }
         (self.groups, self.relay_clock) = (gossip.groups, Some((gossip.unix_time, now)));
         self.entries.last_rtt = self.links.get(id).and_then(Link::min_rtt).unwrap_or(self.entries.last_rtt);
         let Some(entry) = self.entries.find_mut(id) else { return };
-        entry.is_retiring |= gossip.is_draining;
-        self.isolation.record_list(now, &entry.name, &gossip.unreachable_relays);
+        if gossip.is_draining {
+            entry.state = EntryState::Retiring;
+        }
+        self.health.record_list(now, &entry.name, gossip.unreachable_relays);
         if let Some((sites, sent_at)) = entry.sent_query.take() {
             entry.answered_sites.extend(sites.into_iter().map(|site| (site, now)));
             let relay = entry.name.clone();

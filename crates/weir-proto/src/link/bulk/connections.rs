@@ -67,6 +67,8 @@ pub(in crate::link) struct BulkConnections {
     pub keepalives: ConnectionSet,
     /// These take no more records, and are read until they end. Those also in `keepalives` have yet to send `Retire`.
     pub retiring: ConnectionSet,
+    /// The keepalives of these must be confirmed by a report, even on the listener's side.
+    pub probes: ConnectionSet,
     keepalive_at: Instant,
     /// A paced record has passed since the last keepalives.
     is_active: bool,
@@ -125,7 +127,7 @@ impl BulkConnections {
 
     /// A connection has ended that has retired or has carried no paced record.
     pub fn remove(&mut self, now: Instant, connection: Connection) {
-        for set in [&mut self.dialing, &mut self.open, &mut self.keepalives] {
+        for set in [&mut self.dialing, &mut self.open, &mut self.keepalives, &mut self.probes] {
             set.remove(connection);
         }
         if !self.retiring.remove(connection) {
@@ -143,6 +145,18 @@ impl BulkConnections {
             self.keepalives.insert(connection);
             self.requested_count = 1;
         }
+    }
+
+    /// Returns whether there is a connection to probe.
+    pub fn schedule_probes(&mut self) -> bool {
+        // A listener's first keepalive accepts the connection, and must stay `Padding`.
+        for connection in self.open.iter() {
+            if !self.keepalives.contains(connection) {
+                self.keepalives.insert(connection);
+                self.probes.insert(connection);
+            }
+        }
+        !self.open.is_empty()
     }
 
     /// An idle link keeps only its first bulk connection.

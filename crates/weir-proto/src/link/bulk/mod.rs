@@ -167,7 +167,7 @@ impl BulkTransport {
     /// The listener confirms a new connection with padding. The dialer's keepalive is an empty paced record, so the
     /// stall rule finds a connection that has failed while it was idle.
     pub fn create_keepalive(&mut self, now: Instant, connection: Connection, rtt: Duration) -> Frame<'static> {
-        if self.connections.address.is_none() {
+        if !self.connections.probes.remove(connection) && self.connections.address.is_none() {
             return Frame::Padding;
         }
         let sender = &mut self.outbound.get_or_insert_with(|| Box::new(Outbound::new(rtt))).sender;

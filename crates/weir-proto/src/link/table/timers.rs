@@ -71,6 +71,15 @@ impl<T: Copy> LinkTable<T> {
         });
     }
 
+    /// Sends a keepalive on each bulk connection of the link, which closes if one is not reported.
+    pub(crate) fn check_bulk_connections(&mut self, now: Instant, id: LinkId) {
+        self.update_link(id, |link| {
+            if link.bulk.connections.schedule_probes() {
+                link.housekeeping_at = link.housekeeping_at.min(now + HOUSEKEEPING_INTERVAL);
+            }
+        });
+    }
+
     fn handle_link_timeout(&mut self, now: Instant, id: LinkId) {
         let link = &mut self.links[id];
         link.queued_deadline = Instant::NEVER;
