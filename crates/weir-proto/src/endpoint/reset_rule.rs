@@ -20,8 +20,8 @@ use crate::{
     wire::{Lease, Reason, RelayShortage},
 };
 
-/// A reset is decided this long before it is due, which covers timers and the error in dating the failure.
-const RESET_MARGIN: Duration = Duration::from_millis(500);
+/// A failure is dated by the last heartbeat before it, so up to this much too early.
+const HOLD_MARGIN: Duration = Duration::from_secs(2);
 /// A relay's report dates a failure up to this much too late, since its age leaves out the time in transit.
 pub(crate) const DATING_ERROR: Duration = Duration::from_secs(1);
 const SILENT_CONNECTOR_TIMEOUT: Duration = Duration::from_secs(30);
@@ -44,9 +44,13 @@ pub(crate) fn select_reset(failed_at: Instant, lease: Lease, observations: &Obse
         observations.end_reason.map(|reason| (Instant::ZERO, reason)),
         observations.relay_shortage_since.map(|since| (get_deadline(since), Reason::TooFewRelays)),
         observations.connector_closed_at.map(|closed_at| (get_deadline(closed_at), Reason::ConnectorClosed)),
-        observations.replica_only_since.map(|since| (since + SILENT_CONNECTOR_TIMEOUT, Reason::ConnectorSilent)),
+        observations
+            .replica_only_since
+            .map(|since| (since + SILENT_CONNECTOR_TIMEOUT + HOLD_MARGIN, Reason::ConnectorSilent)),
     ];
-    let lease_end = (failed_at + (lease.duration() - RESET_MARGIN), Reason::LeaseExpired);
+    // The shortest lease promises a reset within its time, and any other that none comes sooner.
+    let hold = if lease == Lease::MIN { RESUME_TIMEOUT } else { lease.duration().saturating_add(HOLD_MARGIN) };
+    let lease_end = (failed_at + hold, Reason::LeaseExpired);
     rows.into_iter().flatten().chain([lease_end]).min_by_key(|&(reset_at, _)| reset_at).unwrap_or(lease_end)
 }
 
@@ -117,7 +121,7 @@ mod tests {
 
     #[test]
     fn a_silent_connector_resets_30_seconds_after_a_replica_is_first_seen_without_it() {
-        for (since_ms, expected_ms) in [(100_000, 130_000), (700_000, 730_000)] {
+        for (since_ms, expected_ms) in [(100_000, 132_000), (700_000, 732_000)] {
             let observations = Observations { replica_only_since: Some(get_time(since_ms)), ..Default::default() };
             assert_eq!(select_default_reset(observations), (get_time(expected_ms), Reason::ConnectorSilent));
         }
@@ -125,7 +129,7 @@ mod tests {
 
     #[test]
     fn without_an_observation_the_reset_is_at_the_end_of_the_lease() {
-        assert_eq!(select_default_reset(Observations::default()), (get_time(999_500), Reason::LeaseExpired));
+        assert_eq!(select_default_reset(Observations::default()), (get_time(1_002_000), Reason::LeaseExpired));
         let reset = select_reset(FAILED_AT, Lease::from(Duration::MAX), &Observations::default());
         assert_eq!(reset, (Instant::NEVER, Reason::LeaseExpired));
     }

@@ -2,7 +2,6 @@
 //!
 //! A relay that has just started, was paused or was cut off finds few others too, although they may all be about to
 //! return. So it reports only a fall that it has witnessed: it has seen three relays work, and has heard a peer ever since.
-//! Three or more that go silent together may be working behind a partition, so it does not report those either.
 
 use std::time::Duration;
 
@@ -82,9 +81,7 @@ impl Relay {
             self.watch_relays(now, &working_relays);
         }
         let mut shortage = self.shared.shortage.lock();
-        let is_short = working_relays.len() < PATH_RELAY_COUNT
-            && silent_count < PATH_RELAY_COUNT
-            && matches!(self.witness, Witness::Observing { .. });
+        let is_short = working_relays.len() < PATH_RELAY_COUNT && matches!(self.witness, Witness::Observing { .. });
         *shortage = is_short.then(|| {
             let relays = directory.enrolled_relays().filter_map(|(name, _)| self.neighbors.get(name));
             let last_loss_at = relays.filter_map(|neighbor| neighbor.loss).map(|loss| loss.failed_at).max();

@@ -156,7 +156,8 @@ impl Engine {
     pub(in crate::endpoint) fn get_remaining_lease(&self, now: Instant, stream: &Stream) -> Option<Duration> {
         let session = self.sessions.get(stream.session?)?;
         let failed_at = session.outage().map_or(now, |outage| outage.failed_at);
-        Some(select_reset(failed_at, session.get_stream_lease(stream)?, &Observations::default()).0 - now)
+        let lease = session.get_stream_lease(stream)?;
+        Some(lease.duration().min(select_reset(failed_at, lease, &Observations::default()).0 - now))
     }
 
     /// Whether a lease of the session's streams ends before `time`, unless the outage does.

@@ -194,9 +194,9 @@ fn both_ends_are_reset_when_the_shorter_of_their_settings_has_passed() -> TestRe
         let (mut simulation, client) = start_workload(topology, create_access_link(), 1)?;
         let hosts = [client, simulation.topology().select_hosts(Role::Connector)[0]];
         simulation.inject_fault(cut(client))?;
-        simulation.run_for(seconds(lease - 2))?;
+        simulation.run_for(seconds(lease))?;
         hosts.iter().for_each(|&host| assert_eq!(list_outcomes(&simulation, host), [None; 3], "{lease} s"));
-        simulation.run_for(seconds(2))?;
+        simulation.run_for(millis(2100))?;
         hosts
             .iter()
             .for_each(|&host| assert_eq!(list_outcomes(&simulation, host), create_resets(Reason::LeaseExpired)));
@@ -241,21 +241,40 @@ fn get_first_handle(simulation: &Simulation) -> StreamHandle {
     simulation.list_stream_handles()[0]
 }
 
+/// Fails all relays but two, and asserts that both ends are reset within `timeout`.
+fn assert_reset_among_two_relays(relay_count: usize, create_fault: CreateFault, timeout: Duration) -> TestResult {
+    for seed in 0..4 {
+        let (mut simulation, client) = start_workload(create_topology(relay_count), create_access_link(), seed)?;
+        let [entry, _, last, connector] = simulation.get_path(get_first_handle(&simulation)).unwrap();
+        let mut relays = simulation.topology().select_hosts(Role::Relay);
+        relays.retain(|relay| ![entry, last].contains(relay));
+        inject_faults(&mut simulation, &relays, create_fault)?;
+        simulation.run_for(timeout)?;
+        for host in [client, connector] {
+            let outcomes = list_outcomes(&simulation, host);
+            assert_eq!(outcomes, create_resets(Reason::TooFewRelays), "not reset: {relay_count} relays, seed {seed}");
+        }
+    }
+    Ok(())
+}
+
 #[test]
 fn both_ends_are_reset_within_5_seconds_when_several_relays_fail_and_leave_two() -> TestResult {
-    for (seed, relay_count) in (0..12).zip([4, 6, 4, 12].into_iter().cycle()) {
-        // Three silent relays may be working behind a partition.
-        for create_fault in [Fault::Crash, cut, Fault::Pause].into_iter().take(if relay_count == 4 { 3 } else { 1 }) {
-            let (mut simulation, client) = start_workload(create_topology(relay_count), create_access_link(), seed)?;
-            let [entry, _, last, connector] = simulation.get_path(get_first_handle(&simulation)).unwrap();
-            let mut relays = simulation.topology().select_hosts(Role::Relay);
-            relays.retain(|relay| ![entry, last].contains(relay));
-            inject_faults(&mut simulation, &relays, create_fault)?;
-            simulation.run_for(seconds(5))?;
-            for host in [client, connector] {
-                assert_eq!(list_outcomes(&simulation, host), create_resets(Reason::TooFewRelays), "seed {seed}");
-            }
+    for relay_count in [4, 5, 6, 8, 12] {
+        for create_fault in [Fault::Crash, cut, Fault::Pause].into_iter().take(if relay_count <= 5 { 3 } else { 1 }) {
+            assert_reset_among_two_relays(relay_count, create_fault, seconds(5))?;
         }
+    }
+    Ok(())
+}
+
+/// The bound of the bug late-shortage.
+#[test]
+fn both_ends_are_reset_within_6_seconds_when_up_to_six_relays_go_silent_and_leave_two() -> TestResult {
+    for (relay_count, create_fault) in
+        [6, 7, 8].into_iter().flat_map(|it| [(it, cut as CreateFault), (it, Fault::Pause)])
+    {
+        assert_reset_among_two_relays(relay_count, create_fault, seconds(6))?;
     }
     Ok(())
 }
@@ -286,7 +305,7 @@ fn a_silent_connector_beside_a_replica_resets_after_30_seconds_and_new_streams_d
         })?;
         let handle = simulation.add_stream(StreamPlan::download(client, 0, 1000));
         run_until(&mut simulation, seconds(1), |it| it.get_stream(handle).is_complete())?;
-        simulation.run_for((failed_at + seconds(28)) - simulation.now())?;
+        simulation.run_for((failed_at + seconds(30)) - simulation.now())?;
         assert_eq!(list_outcomes(&simulation, client)[..3], [None; 3], "seed {seed}");
         simulation.run_for(seconds(3))?;
         assert_eq!(list_outcomes(&simulation, client)[..3], create_resets(Reason::ConnectorSilent), "seed {seed}");
@@ -361,7 +380,8 @@ fn a_services_lease_precedes_the_connectors_and_that_the_networks() -> TestResul
         for (handle, lease) in handles.into_iter().zip([default_lease, 5, 120]) {
             let delays: Vec<_> =
                 simulation.get_stream(handle).ends().map(|it| it.closed_at.unwrap() - failed_at).collect();
-            assert!(delays.iter().all(|delay| (seconds(lease - 2)..seconds(lease)).contains(delay)), "{delays:?}");
+            let earliest = seconds(if lease == 5 { 3 } else { lease });
+            assert!(delays.iter().all(|delay| (earliest..earliest + seconds(2)).contains(delay)), "{delays:?}");
         }
     }
     Ok(())
@@ -418,13 +438,12 @@ fn a_replica_on_other_relays_counts_after_about_30_seconds_too() -> TestResult {
 }
 
 #[test]
-fn streams_survive_a_partition_that_leaves_an_endpoint_one_or_two_relays() -> TestResult {
+fn streams_survive_a_partition_that_leaves_an_endpoint_three_relays() -> TestResult {
     for (seed, role) in (0..8).flat_map(|seed| [(seed, Role::Client), (seed, Role::Connector)]) {
         let (mut simulation, client) =
-            start_workload(create_topology(5 + seed as usize / 2), create_access_link(), seed)?;
+            start_workload(create_topology(6 + seed as usize / 2), create_access_link(), seed)?;
         let [entry, middle, last, connector] = simulation.get_path(get_first_handle(&simulation)).unwrap();
-        let mut group = if role == Role::Client { vec![client, entry, middle] } else { vec![connector, last, middle] };
-        group.truncate(2 + seed as usize % 2);
+        let group = [if role == Role::Client { client } else { connector }, entry, middle, last];
         let hosts = [simulation.topology().select_hosts(Role::Relay), vec![client, connector]].concat();
         for (&inner, &outer) in
             hosts.iter().filter(|it| !group.contains(it)).flat_map(|it| group.iter().map(move |host| (host, it)))
@@ -476,4 +495,15 @@ fn a_revoked_connector_resets_its_services_within_5_seconds() -> TestResult {
     simulation.run_for(seconds(5))?;
     assert_eq!(list_outcomes(&simulation, connector), create_resets(Reason::Refused(AdmissionError::Revoked)));
     Ok(())
+}
+
+mod known_issues {
+    use super::*;
+
+    /// late-shortage.
+    #[test]
+    #[should_panic(expected = "not reset: 12 relays, seed 0")]
+    fn both_ends_are_reset_within_5_seconds_when_ten_relays_hang_and_leave_two() {
+        assert_reset_among_two_relays(12, Fault::Pause, seconds(5)).unwrap();
+    }
 }
