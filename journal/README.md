@@ -5,6 +5,7 @@ Each entry is one design decision: the problem, every option with its numbers, a
 ## Sessions and failure
 
 - [Leases](leases.md)
+- [One health table, an order of dials, and a budget](health-table.md)
 - [Stream resumption](stream-resumption.md)
 - [A session over several subflows](subflows.md)
 - [Subflows of an address that the client has left](stale-subflows.md)
@@ -64,6 +65,7 @@ Each entry is one design decision: the problem, every option with its numbers, a
 
 ## Tests and measurements
 
+- [Continuous integration](continuous-integration.md)
 - [Simulator](simulator.md)
 - [Network emulator](network-emulator.md)
 - [One scenario runner](scenario-runner.md)

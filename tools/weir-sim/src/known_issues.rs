@@ -1,4 +1,4 @@
-//! The violations of the failure promises that the README lists as known issues.
+//! The violations of the failure promises that `docs/known-issues.md` lists.
 
 use std::time::Duration;
 
