@@ -389,7 +389,17 @@ impl Simulation {
             }
             Reason::ConnectorSilent => {
                 let site = Some(self.streams[handle.0].plan.site);
-                self.topology.hosts.iter().filter(|host| host.site == site).count() > 1
+                let is_absent = |index: usize| {
+                    let mut faults = self.disturbances.iter().filter(|it| it.host == HostId(index));
+                    faults.any(|it| {
+                        matches!(it.kind, DisturbanceKind::Crash | DisturbanceKind::Silence)
+                            && it.ended_at >= now
+                            && get_duration(it) >= MIN_CONNECTOR_SILENCE
+                    })
+                };
+                let replicas = self.topology.hosts.iter().enumerate().filter(|(_, host)| host.site == site);
+                replicas.clone().count() > 1
+                    && replicas.clone().any(|(index, _)| !is_absent(index))
                     && disturbances.any(|(it, side)| side == Side::Service && get_duration(it) >= MIN_CONNECTOR_SILENCE)
             }
             // With the shortest lease, a stream must survive only a failover to a standby over a short path.

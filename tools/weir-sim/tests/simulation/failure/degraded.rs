@@ -388,20 +388,35 @@ fn a_connector_that_hangs_after_a_restart_among_three_relays_is_reset_within_5_s
     })
 }
 
-/// The relay still answers both ends, so only the lease ends the streams.
 #[test]
-fn a_relay_among_three_that_reaches_no_other_relay_resets_within_5_seconds() -> TestResult {
+fn a_relay_among_three_that_reaches_no_other_relay_resets_within_a_lease_of_5_seconds() -> TestResult {
+    assert_reset_beside_isolated_relay(create_strict_topology)
+}
+
+/// An expected failure: the bug late-shortage.
+#[test]
+#[should_panic(expected = "seed 0: not reset")]
+fn a_relay_among_three_that_reaches_no_other_relay_resets_within_5_seconds() {
+    assert_reset_beside_isolated_relay(create_topology).unwrap();
+}
+
+/// The relay still answers both ends.
+fn assert_reset_beside_isolated_relay(create_topology: fn(usize) -> weir_sim::Topology) -> TestResult {
     for seed in 0..12 {
-        let (mut simulation, client) = start_simulation(create_strict_topology(3), seed)?;
+        let (mut simulation, client) = start_simulation(create_topology(3), seed)?;
         simulation.expectation = Expectation::Safety;
         let handle = simulation.add_stream(StreamPlan::keystrokes(client, 0, millis(250), 400));
         simulation.run_for(seconds(5) + millis(37 * seed))?;
         let (path, failed_at) = (simulation.get_path(handle).unwrap(), simulation.now());
         let [relay, others @ ..] = [0, 1, 2].map(|index| path[(seed as usize + index) % 3]);
         others.into_iter().try_for_each(|other| simulation.inject_fault(Fault::CutPair(relay, other)))?;
+        simulation.run_for(seconds(5))?;
+        let is_reset = simulation
+            .get_stream(handle)
+            .ends()
+            .all(|it| it.closed_at < Some(failed_at + seconds(5)) && it.closed_at.is_some());
+        assert!(is_reset, "seed {seed}: not reset");
         simulation.run_until_closed(seconds(90))?;
-        let delays: Vec<_> = simulation.get_stream(handle).ends().map(|it| it.closed_at.unwrap() - failed_at).collect();
-        assert!(delays.iter().all(|&delay| delay < seconds(5)), "seed {seed}: {delays:?}");
     }
     Ok(())
 }

@@ -245,22 +245,37 @@ fn a_stream_survives_while_both_endpoints_renew_retired_credentials() -> TestRes
     })
 }
 
-/// The dead relay's status still lists the connector.
-#[test]
-fn a_connector_that_dies_just_after_its_relay_resets_streams_within_5_seconds() -> TestResult {
-    for (seed, create_fault) in (0..8).flat_map(|seed| [(seed, Fault::Crash as fn(_) -> _), (seed, Fault::Pause)]) {
-        let (mut simulation, client) = start_simulation(create_strict_topology(6), seed)?;
+/// Fails the connector just after its relay, whose status still lists it. Returns the seeds without a reset in 5 s.
+fn list_late_connector_resets(
+    create_topology: fn(usize) -> weir_sim::Topology,
+    create_fault: fn(weir_sim::HostId) -> Fault,
+) -> Vec<u64> {
+    let is_late = |&seed: &u64| {
+        let (mut simulation, client) = start_simulation(create_topology(6), seed).unwrap();
         simulation.expectation = Expectation::Safety;
         let handle = simulation.add_stream(StreamPlan::keystrokes(client, 0, millis(250), 160));
-        simulation.run_for(seconds(5))?;
+        simulation.run_for(seconds(5)).unwrap();
         let [_, _, last_relay, connector] = simulation.get_path(handle).unwrap();
-        simulation.inject_fault(Fault::Crash(last_relay))?;
-        simulation.run_for(millis(200 * seed))?;
-        simulation.inject_fault(create_fault(connector))?;
-        simulation.run_for(seconds(5))?;
-        assert!(simulation.get_stream(handle).client.as_ref().unwrap().outcome.is_some(), "seed {seed}");
+        simulation.inject_fault(Fault::Crash(last_relay)).unwrap();
+        simulation.run_for(millis(200 * seed)).unwrap();
+        simulation.inject_fault(create_fault(connector)).unwrap();
+        simulation.run_for(seconds(5)).unwrap();
+        simulation.get_stream(handle).client.as_ref().unwrap().outcome.is_none()
+    };
+    (0..8).filter(is_late).collect()
+}
+
+#[test]
+fn a_connector_that_dies_just_after_its_relay_resets_streams_within_a_lease_of_5_seconds() {
+    for create_fault in [Fault::Crash, Fault::Pause] {
+        assert_eq!(list_late_connector_resets(create_strict_topology, create_fault), [0; 0]);
     }
-    Ok(())
+}
+
+/// An expected failure on one seed: the bug late-shortage.
+#[test]
+fn a_connector_that_crashes_just_after_its_relay_resets_streams_late_on_one_seed() {
+    assert_eq!(list_late_connector_resets(create_topology, Fault::Crash), [2]);
 }
 
 #[test]
