@@ -8,6 +8,7 @@ mod authority;
 mod contents;
 mod credential;
 mod destination;
+pub mod diagnosis;
 mod directory;
 mod endorsement;
 mod enrollment_record;

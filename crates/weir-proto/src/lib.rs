@@ -8,6 +8,7 @@ pub mod allowance;
 pub mod budget;
 pub mod client;
 pub mod connector;
+pub mod diagnosis;
 pub mod endpoint;
 mod gossip;
 pub mod handshake;

@@ -21,6 +21,7 @@ mod refusals;
 mod requests;
 mod reviews;
 mod risk;
+mod samples;
 mod sessions;
 mod sites;
 
@@ -30,6 +31,7 @@ use rand::{RngExt, SeedableRng, rngs::StdRng};
 use slotmap::SecondaryMap;
 use weir_directory::{Directory, GroupId, Identity, Name, StatusTable};
 
+pub(crate) use self::samples::SessionActivity;
 use self::{
     budget::AttemptBudget,
     builder::CircuitState,
@@ -42,6 +44,7 @@ use self::{
     observations::RelayReports,
     poll_timer::PollTimer,
     requests::{Request, Route},
+    samples::SampleReply,
     sessions::SessionState,
 };
 pub use self::{
@@ -131,6 +134,7 @@ pub struct Client {
     attempts: AttemptBudget,
     poll_timer: PollTimer,
     pings: Vec<Ping>,
+    sample_replies: Vec<SampleReply>,
     subflow_statistics: SubflowStatistics,
     tick_at: Instant,
     advanced_at: Instant,
@@ -190,6 +194,7 @@ impl Client {
             attempts: AttemptBudget::default(),
             poll_timer: PollTimer::default(),
             pings: Vec::new(),
+            sample_replies: Vec::new(),
             subflow_statistics: SubflowStatistics::default(),
             tick_at: Instant::ZERO,
             advanced_at: Instant::ZERO,
@@ -289,6 +294,9 @@ impl Client {
                 Message::Pong { sent_at } if self.record_pong(now, key, hop_index, sent_at) || !is_from_connector => {}
                 Message::Extended { handshake } if !is_from_connector => {
                     self.handle_reply(now, key, hop_index + 1, handshake)?
+                }
+                Message::Sample { round, sample } => {
+                    self.record_sample_reply(SampleReply { circuit: key, hop_index, round, sample: *sample });
                 }
                 Message::Unknown => {}
                 // Only the connector's layer may speak about the session.

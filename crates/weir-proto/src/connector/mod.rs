@@ -5,6 +5,7 @@
 //! worker also serves its sockets, so that lock is rarely contended. See `journal/connector-workers.md`.
 
 mod attachments;
+mod client_reports;
 mod dispatcher;
 mod drain;
 mod ended_sessions;
@@ -31,16 +32,17 @@ use rand::{SeedableRng, rngs::StdRng};
 use slotmap::SlotMap;
 use weir_directory::{DirectoryError, Name, Update};
 
-use self::{
-    dispatcher::Dispatcher,
-    inbox::{LinkCommand, Message},
-    teardowns::LostCircuits,
-};
 pub use self::{
+    client_reports::ClientReports,
     parking::ParkingStatistics,
     services::ServiceLimits,
     session::{ConnectorSession, SessionHandle},
     shared::ConnectorShared,
+};
+use self::{
+    dispatcher::Dispatcher,
+    inbox::{LinkCommand, Message},
+    teardowns::LostCircuits,
 };
 use crate::{
     Instant, Node,

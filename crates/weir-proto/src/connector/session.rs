@@ -181,6 +181,12 @@ impl ConnectorSession {
                     Message::EndorsementRequest => {
                         self.engine.send_to_hop(key, 0, &Message::Endorsement(self.shared.get_endorsement()));
                     }
+                    Message::SampleRequest { round } => {
+                        if let Some(sample) = self.engine.sample_circuit(now, links, key) {
+                            self.engine.send_to_hop(key, 0, &Message::Sample { round, sample: Box::new(sample) });
+                        }
+                    }
+                    Message::ClientReport(report) => self.record_client_report(now, *report),
                     message => self.handle_message(now, key, lane, message, bytes)?,
                 }
             }

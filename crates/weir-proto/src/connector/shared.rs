@@ -56,6 +56,7 @@ pub struct ConnectorShared {
     pub(super) attachments: Mutex<Attachments>,
     pub(super) services: Mutex<Services>,
     pub(super) parking: Mutex<Parking>,
+    pub(super) client_reports: Mutex<super::client_reports::ClientReportTable>,
     /// Those that concern every session.
     pub(super) observations: Mutex<Observations>,
     /// Tells this process from others of the same connector.
@@ -127,6 +128,7 @@ impl ConnectorShared {
             registry: Mutex::default(),
             attachments: Mutex::default(),
             services: Mutex::new(Services::new(std::mem::take(&mut config.services))),
+            client_reports: Mutex::default(),
             observations: Mutex::default(),
             process: now.as_micros(),
             unjoined_circuits: Mutex::default(),

@@ -16,6 +16,7 @@ mod outgoing_gossip;
 mod ping;
 mod rate;
 mod receive;
+mod sample;
 mod segment_loss;
 mod selection;
 mod table;

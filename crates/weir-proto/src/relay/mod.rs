@@ -9,6 +9,7 @@ mod placement;
 mod publication;
 mod queue;
 mod renewal;
+mod sample;
 mod shared;
 mod shedding;
 mod statuses;

@@ -4,9 +4,10 @@
 //! item of an unknown kind and the unknown fields at the end of a known one.
 
 use serde::{Deserialize, Serialize};
-use weir_directory::{Destination, Endorsement, Name, Signed, SignedCredential};
+use weir_directory::{Destination, Endorsement, Name, Signed, SignedCredential, diagnosis::ClientReport};
 
 use super::{Capabilities, Lane, Lease, Outcome, Teardown, Violation};
+use crate::diagnosis::HopSample;
 
 pub const LENGTH_SIZE: usize = 2;
 
@@ -44,6 +45,15 @@ pub enum Message<'a> {
     /// The client asks the connector for its newest endorsement.
     EndorsementRequest,
     Endorsement(Option<Box<Signed<Endorsement>>>),
+    /// The client asks a hop where the circuit's data waits.
+    SampleRequest {
+        round: u32,
+    },
+    Sample {
+        round: u32,
+        sample: Box<HopSample>,
+    },
+    ClientReport(Box<ClientReport>),
     #[serde(other)]
     Unknown,
 }

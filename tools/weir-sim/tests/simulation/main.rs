@@ -5,6 +5,7 @@ mod bandwidth_limit;
 mod bulk_window;
 mod credit;
 mod delivery;
+mod diagnosis;
 mod endpoints;
 mod failure;
 mod fairness;

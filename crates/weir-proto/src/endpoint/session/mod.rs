@@ -10,6 +10,7 @@ mod control;
 mod lifecycle;
 mod path_load;
 mod receive;
+mod sample;
 mod stall;
 mod subflow;
 mod throughput;

@@ -1,0 +1,25 @@
+//! Answers a client's request for a sample of its circuit.
+
+use super::{CircuitKey, Relay, Side, queue::CellQueue};
+use crate::{
+    Instant,
+    diagnosis::{HopSample, LinkSample},
+    wire::{CELL_SIZE, CpuLoad},
+};
+
+impl Relay {
+    pub(super) fn sample_circuit(&self, now: Instant, key: CircuitKey) -> HopSample {
+        let circuit = &self.circuits[key];
+        let sample_side = |side: Side| {
+            let cell_count: usize = circuit.queues[side as usize].iter().map(CellQueue::len).sum();
+            let sample_link = |attachment| self.links.sample_link(now, attachment, cell_count * CELL_SIZE);
+            circuit.get_attachment(side).map_or(LinkSample::default(), sample_link)
+        };
+        HopSample {
+            forward: sample_side(Side::Next),
+            backward: sample_side(Side::Previous),
+            is_impaired: self.links.get_cpu_load(now) > CpuLoad::Normal || self.shared.get_impairment().is_degraded(),
+            endpoint: None,
+        }
+    }
+}

@@ -1,0 +1,215 @@
+//! A client names the part of the path that limits its transfer.
+
+use std::time::Duration;
+
+use weir_directory::{
+    Role,
+    diagnosis::{Bottleneck, ClientRelease, ClientReport, DirectionDiagnosis, PathDiagnosis},
+};
+use weir_proto::diagnosis::PathMonitor;
+use weir_sim::{AccessLink, Expectation, HostId, Simulation, Source, StreamPlan};
+
+use crate::support::*;
+
+const STEP: Duration = millis(10);
+
+#[derive(Debug, Clone, Copy)]
+enum Limit {
+    Port(Role, &'static str),
+    /// The site's port is shared with the transfers of this many other clients.
+    SharedSitePort(usize),
+    RelayBandwidth,
+    SlowSender,
+    SlowReader,
+}
+
+struct Network {
+    simulation: Simulation,
+    client: HostId,
+    monitor: PathMonitor,
+}
+
+impl Network {
+    fn new((simulation, client): (Simulation, HostId)) -> Self {
+        let release = ClientRelease { version: "1.2.3".parse().unwrap(), operating_system: "linux".parse().unwrap() };
+        Self { simulation, client, monitor: PathMonitor::new(release) }
+    }
+
+    fn start_transfer(limit: Limit, is_download: bool, seed: u64) -> Self {
+        let mut topology = create_topology(6);
+        topology.relay_config.bandwidth_limit = matches!(limit, Limit::RelayBandwidth).then_some(200_000);
+        let other_count = if let Limit::SharedSitePort(count) = limit { count } else { 0 };
+        let others: Vec<_> = (0..other_count).map(|_| topology.add_client(0, AccessLink::BROADBAND)).collect();
+        let (mut simulation, client) = start_simulation(topology, seed).unwrap();
+        simulation.expectation = Expectation::Safety;
+        let port = match limit {
+            Limit::Port(role, link) => Some((role, link)),
+            Limit::SharedSitePort(_) => Some((Role::Connector, "rate=4 queue=100")),
+            _ => None,
+        };
+        if let Some((role, link)) = port {
+            for host in simulation.topology().select_hosts(role) {
+                simulation.update_port(host, |_| link.parse().unwrap());
+            }
+        }
+        for host in others.into_iter().chain([client]) {
+            let mut plan = if is_download { StreamPlan::download } else { StreamPlan::upload }(host, 0, 1 << 40);
+            let (sender, reader) =
+                if is_download { (&mut plan.service, &mut plan.client) } else { (&mut plan.client, &mut plan.service) };
+            match limit {
+                Limit::SlowSender => {
+                    sender.source = Source::Periodic { size: 10_000, interval: millis(100), count: 9999 }
+                }
+                Limit::SlowReader => reader.read_bytes_per_second = Some(100_000),
+                _ => {}
+            }
+            simulation.add_stream(plan);
+        }
+        Self::new((simulation, client))
+    }
+
+    /// Returns the measurements that finish within `duration`.
+    fn run_monitor(&mut self, duration: Duration) -> Vec<PathDiagnosis> {
+        let mut results = Vec::new();
+        for _ in 0..duration.as_millis() / STEP.as_millis() {
+            self.simulation
+                .edit_client(self.client, |client, now| results.extend(self.monitor.advance(now, client)))
+                .unwrap();
+            self.simulation.run_for(STEP).unwrap();
+        }
+        results.into_iter().map(|measurement| measurement.diagnosis).collect()
+    }
+
+    fn measure_path(&mut self) -> Option<PathDiagnosis> {
+        self.simulation
+            .edit_client(self.client, |client, now| self.monitor.start_measurements(now, client, None))
+            .unwrap();
+        let mut results = Vec::new();
+        while self.monitor.is_measuring() {
+            results.extend(self.run_monitor(STEP));
+        }
+        results.pop()
+    }
+}
+
+/// Checks in both directions that most measurements name `expected`, and that none names anything else.
+fn check_verdicts(limit: Limit, expected: [Bottleneck; 2], check: impl Fn(&DirectionDiagnosis) -> bool) {
+    for (is_download, expected) in [true, false].into_iter().zip(expected) {
+        let mut results = Vec::new();
+        for seed in 1..=2 {
+            let mut network = Network::start_transfer(limit, is_download, seed);
+            network.simulation.run_for(seconds(8)).unwrap();
+            results.extend((0..3).filter_map(|_| network.measure_path()));
+        }
+        let split = |it: &PathDiagnosis| if is_download { (it.download, it.upload) } else { (it.upload, it.download) };
+        let (mut measured, reverse): (Vec<_>, Vec<_>) = results.iter().map(split).unzip();
+        measured.retain(|it| it.bottleneck.is_conclusive());
+        let context = format!("{limit:?}, is_download = {is_download}: {results:?}");
+        assert!(measured.len() >= 3 && measured.iter().all(|it| it.bottleneck == expected && check(it)), "{context}");
+        assert!(reverse.iter().all(|it| !it.bottleneck.is_conclusive()), "{context}");
+    }
+}
+
+fn is_near_one_mbit(direction: &DirectionDiagnosis) -> bool {
+    (70_000..130_000).contains(&direction.bytes_per_second)
+}
+
+#[test]
+fn a_narrow_access_link_is_named() {
+    check_verdicts(Limit::Port(Role::Client, "rate=1 delay=10"), [Bottleneck::AccessLink; 2], is_near_one_mbit);
+}
+
+#[test]
+fn a_satellite_link_is_named() {
+    check_verdicts(Limit::Port(Role::Client, "rate=2 delay=350 queue=700"), [Bottleneck::AccessLink; 2], |_| true);
+}
+
+#[test]
+fn a_lossy_access_link_is_named_with_its_loss() {
+    let has_loss =
+        |it: &DirectionDiagnosis| it.segments[0].loss_permille >= Some(20) && it.segments[2].loss_permille == Some(0);
+    check_verdicts(Limit::Port(Role::Client, "rate=1 delay=10 loss=0.08"), [Bottleneck::AccessLink; 2], has_loss);
+}
+
+#[test]
+fn a_fast_access_link_is_named() {
+    check_verdicts(Limit::Port(Role::Client, "rate=20"), [Bottleneck::AccessLink; 2], |it| {
+        it.bytes_per_second > 2_000_000
+    });
+}
+
+#[test]
+fn a_bandwidth_limit_at_the_relays_is_named() {
+    check_verdicts(Limit::RelayBandwidth, [Bottleneck::Relays; 2], |_| true);
+}
+
+#[test]
+fn narrow_ports_at_the_relays_are_named() {
+    check_verdicts(Limit::Port(Role::Relay, "rate=1"), [Bottleneck::Relays; 2], |_| true);
+}
+
+#[test]
+fn lossy_ports_at_the_relays_are_named() {
+    check_verdicts(Limit::Port(Role::Relay, "rate=100 delay=10 loss=0.03"), [Bottleneck::Relays; 2], |_| true);
+}
+
+#[test]
+fn a_narrow_site_uplink_is_named() {
+    check_verdicts(Limit::Port(Role::Connector, "rate=1"), [Bottleneck::SiteUplink; 2], is_near_one_mbit);
+}
+
+#[test]
+fn a_lossy_site_uplink_is_named() {
+    check_verdicts(Limit::Port(Role::Connector, "rate=10 delay=10 loss=0.04"), [Bottleneck::SiteUplink; 2], |_| true);
+}
+
+#[test]
+fn a_site_uplink_that_other_clients_fill_is_named() {
+    check_verdicts(Limit::SharedSitePort(7), [Bottleneck::SiteUplink; 2], |_| true);
+}
+
+#[test]
+fn a_slow_sender_is_named() {
+    check_verdicts(Limit::SlowSender, [Bottleneck::Service, Bottleneck::Application], is_near_one_mbit);
+}
+
+#[test]
+fn a_slow_reader_is_named() {
+    check_verdicts(Limit::SlowReader, [Bottleneck::Application, Bottleneck::Service], |_| true);
+}
+
+#[test]
+fn keystrokes_are_measured_only_on_request_and_are_too_little_traffic() {
+    let mut network = Network::new(start_simulation(create_topology(6), 1).unwrap());
+    network.simulation.add_stream(StreamPlan::keystrokes(network.client, 0, millis(200), 1000));
+    assert_eq!(network.run_monitor(seconds(30)), []);
+    let diagnosis = network.measure_path().unwrap();
+    assert_eq!([diagnosis.download.bottleneck, diagnosis.upload.bottleneck], [Bottleneck::TooLittleTraffic; 2]);
+}
+
+#[test]
+fn an_idle_client_sends_the_same_bytes_with_and_without_a_monitor() {
+    let count_bytes = |has_monitor: bool| {
+        let mut network = Network::new(start_simulation(create_topology(6), 1).unwrap());
+        if has_monitor {
+            network.run_monitor(seconds(60));
+        } else {
+            network.simulation.run_for(seconds(60)).unwrap();
+        }
+        network.simulation.get_byte_counts(network.client)
+    };
+    assert_eq!(count_bytes(true), count_bytes(false));
+}
+
+#[test]
+fn a_transfer_is_measured_unasked_and_reported_to_the_connector() {
+    let mut network = Network::start_transfer(Limit::Port(Role::Connector, "rate=1"), true, 1);
+    let results = network.run_monitor(seconds(40));
+    assert!((2..=4).contains(&results.len()), "{results:?}");
+    let connector = network.simulation.topology().select_hosts(Role::Connector)[0];
+    let reports = network.simulation.get_connector(connector).unwrap().take_client_reports().next().unwrap().reports;
+    let [(_, ClientReport::Release(release)), (_, ClientReport::Path(path))] = &reports[..] else {
+        panic!("{reports:?}")
+    };
+    assert_eq!((release.version.as_str(), path.download.bottleneck), ("1.2.3", Bottleneck::SiteUplink));
+}
