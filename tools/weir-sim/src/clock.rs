@@ -1,10 +1,10 @@
 //! The virtual clock and its event queue.
 
-use std::{cmp::Reverse, collections::BinaryHeap};
+use std::{cmp::Reverse, collections::BinaryHeap, time::Duration};
 
 use weir_proto::Instant;
 
-use crate::{Fault, SocketId, StreamHandle, network::NetworkEvent, process::Task};
+use crate::{Fault, SocketId, StreamHandle, network::NetworkEvent, process::Task, stall::StallSeries};
 
 pub(crate) enum Event {
     Network(NetworkEvent),
@@ -14,6 +14,8 @@ pub(crate) enum Event {
     /// A dial has reached a host whose process is not running.
     RefuseConnection(SocketId),
     Fault(Fault),
+    StartStall(StallSeries, Duration),
+    EndStall(StallSeries),
     OpenStream(StreamHandle),
     /// Checks a stream whose path failed. The value is an index into the disturbances.
     VerifyFailover(StreamHandle, usize),

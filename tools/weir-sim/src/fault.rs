@@ -1,13 +1,16 @@
 //! Faults of processes and of the network.
 
+use std::time::Duration;
+
 use rand::{RngExt, seq::IndexedRandom};
 use weir_directory::{Contents, Role, Scope};
 use weir_proto::{Instant, Node};
 
 use crate::{
-    Degradation, Failure, HostId, Simulation,
+    Degradation, Failure, HostId, Simulation, StallPattern,
     process::{Machine, with_node},
     promises::DisturbanceKind,
+    stall::StallSeries,
 };
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -23,6 +26,8 @@ pub enum Fault {
     Crash(HostId),
     /// SIGSTOP, or a sleeping laptop. The kernel still takes packets.
     Pause(HostId),
+    /// The process stops at random times for this long. It excuses no broken promise, and [`Self::Recover`] does not end it.
+    Stall(HostId, StallPattern, Duration),
     /// Drops the host's packets.
     Cut(HostId, Direction),
     /// Drops the packets from the first host to the second.
@@ -53,6 +58,9 @@ impl Simulation {
             Fault::Pause(host) => {
                 self.record_disturbance(host, DisturbanceKind::Silence);
                 self.processes[host.0].is_paused = !self.processes[host.0].workers.is_empty();
+            }
+            Fault::Stall(host, pattern, duration) => {
+                self.schedule_stall(StallSeries { host, pattern, ends_at: self.clock.now + duration });
             }
             Fault::Cut(host, direction) => {
                 self.record_disturbance(host, DisturbanceKind::Silence);
@@ -151,18 +159,28 @@ impl Simulation {
         if self.processes[host.0].workers.is_empty() {
             self.start_process(host);
         } else if std::mem::take(&mut self.processes[host.0].is_paused) {
-            for worker in self.processes[host.0].workers.clone() {
-                let state = &mut self.workers[worker];
-                state.timer_at = Instant::NEVER;
-                // A process can be stopped anywhere in its loop, so its timers may run before it reads.
-                if self.rng.random() {
-                    with_node!(state.machine, node => node.advance(now));
-                }
-                if let Machine::Client(client) = &mut state.machine {
-                    client.check_all_links(now);
-                }
-                self.run_worker(worker)?;
+            self.resume_process(host, true)?;
+        }
+        Ok(())
+    }
+
+    /// Runs the workers of a process that was stopped. A client's driver notices only a sleep, and then checks its links.
+    pub(crate) fn resume_process(&mut self, host: HostId, has_slept: bool) -> Result<(), Failure> {
+        let now = self.clock.now;
+        if self.processes[host.0].is_stopped() {
+            return Ok(());
+        }
+        for worker in self.processes[host.0].workers.clone() {
+            let state = &mut self.workers[worker];
+            state.timer_at = Instant::NEVER;
+            // A process can be stopped anywhere in its loop, so its timers may run before it reads.
+            if self.rng.random() {
+                with_node!(state.machine, node => node.advance(now));
             }
+            if let (Machine::Client(client), true) = (&mut state.machine, has_slept) {
+                client.check_all_links(now);
+            }
+            self.run_worker(worker)?;
         }
         Ok(())
     }

@@ -20,6 +20,7 @@ mod process;
 mod promises;
 mod random_scenario;
 mod simulation;
+mod stall;
 mod streams;
 mod topology;
 
@@ -36,6 +37,7 @@ pub use process::{take_connector_events, use_session};
 pub use promises::Expectation;
 pub use random_scenario::{Summary, explore_seeds, run_scenario, run_seed};
 pub use simulation::{Failure, Interceptor, Route, Simulation};
+pub use stall::StallPattern;
 pub use topology::{AccessLink, HostId, Topology};
 pub use weir_link::{DrawnLink, LinkConfig, QueueLimit, Trace, draw_link};
 

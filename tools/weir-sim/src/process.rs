@@ -130,7 +130,15 @@ pub(crate) struct Process {
     /// Empty while the process is not running.
     pub workers: Range<usize>,
     pub is_paused: bool,
+    /// The stalls that are in progress. They belong to the host, so they outlast a restart.
+    pub stall_count: usize,
     pub cached_directory: Arc<Directory>,
+}
+
+impl Process {
+    pub fn is_stopped(&self) -> bool {
+        self.is_paused || self.stall_count > 0
+    }
 }
 
 impl Simulation {

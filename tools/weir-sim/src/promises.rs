@@ -10,7 +10,7 @@ use weir_proto::{
 };
 
 use crate::{
-    Failure, HostId, Side, Simulation, StreamEnd, StreamHandle,
+    Failure, HostId, Side, Simulation, Stream, StreamEnd, StreamHandle,
     clock::Event,
     known_issues::{Violation, Wait},
     process::Machine,
@@ -422,6 +422,26 @@ impl Simulation {
             }
             _ => false,
         }
+    }
+}
+
+impl Stream {
+    /// Lists the times of the interruptions that an open far end has not reported within `FAILOVER_TIMEOUT`, before or after.
+    pub fn list_one_sided_interruptions(&self, now: Instant) -> Vec<Instant> {
+        let (Some(client), Some(service)) = (&self.client, &self.service) else { return Vec::new() };
+        let is_one_sided = |time: Instant, far: &StreamEnd| {
+            let deadline = time + FAILOVER_TIMEOUT;
+            let last_report = far.reports.iter().rfind(|(reported_at, _)| *reported_at <= deadline);
+            far.created_at < time
+                && far.closed_at.unwrap_or(now) > deadline
+                && last_report.is_none_or(|(reported_at, report)| {
+                    report.kind != ReportKind::Interrupted && time - *reported_at > FAILOVER_TIMEOUT
+                })
+        };
+        let reports = [(client, service), (service, client)]
+            .into_iter()
+            .flat_map(|(end, far)| end.select_reports(ReportKind::Interrupted).map(move |(time, _)| (*time, far)));
+        reports.filter(|&(time, far)| is_one_sided(time, far)).map(|(time, _)| time).collect()
     }
 }
 

@@ -94,8 +94,12 @@ impl Simulation {
         let mut rng = StdRng::seed_from_u64(seed);
         let started_at = Instant::from_micros(START_TIME * 1_000_000 + rng.random_range(0..60_000_000));
         let enrollment = Enrollment::new(&topology, START_TIME, &mut rng);
-        let create_process =
-            |_| Process { workers: 0..0, is_paused: false, cached_directory: enrollment.directory.clone() };
+        let create_process = |_| Process {
+            workers: 0..0,
+            is_paused: false,
+            stall_count: 0,
+            cached_directory: enrollment.directory.clone(),
+        };
         let mut simulation = Self {
             expectation: Expectation::Availability,
             known_issues: None,
@@ -207,6 +211,11 @@ impl Simulation {
                 Ok(())
             }
             Event::Fault(fault) => self.inject_fault(fault),
+            Event::StartStall(series, duration) => {
+                self.start_stall(series, duration);
+                Ok(())
+            }
+            Event::EndStall(series) => self.end_stall(series),
             Event::OpenStream(handle) => {
                 let stream = &mut self.streams[handle.0];
                 let Some(worker) = self.processes[stream.plan.client_host.0].workers.clone().next() else {
@@ -284,6 +293,11 @@ impl Simulation {
     /// Returns the bytes that the host has sent and received, with packet overhead.
     pub fn get_byte_counts(&self, host: HostId) -> (u64, u64) {
         self.network.get_byte_counts(host)
+    }
+
+    /// Counts the host's open connections and pending dials.
+    pub fn count_sockets(&self, host: HostId) -> usize {
+        self.workers[self.processes[host.0].workers.clone()].iter().map(|worker| worker.sockets.len()).sum()
     }
 
     fn select_machines(&self, host: HostId) -> impl Iterator<Item = &Machine> {

@@ -40,7 +40,8 @@ impl NodeSeries {
         }
     }
 
-    /// `statistic` is `first`, `peak` or `last` for a gauge, and `total` or `rate` for a counter's increase.
+    /// `statistic` is `first`, `peak`, `last`, `sum` or `count` for a gauge, and `total` or `rate` for a counter's increase.
+    /// The node's part of a `sum` is its last value, and of a `count` whether its peak is above 0.
     pub fn get_statistic(&self, name: &str, statistic: &str, window: &Window) -> Option<f64> {
         let series = self.values.get(name)?;
         let count_until = |second: usize| series.partition_point(|&(time, _)| time <= second as f32 + SAMPLE_DELAY);
@@ -50,7 +51,8 @@ impl NodeSeries {
         let increases = samples.windows(2).map(|it| f64::from(it[1].1 - if it[1].1 < it[0].1 { 0.0 } else { it[0].1 }));
         match statistic {
             "first" => Some(first.1.into()),
-            "last" => Some(last.1.into()),
+            "count" => Some(f64::from(self.get_statistic(name, "peak", window)? > 0.0)),
+            "last" | "sum" => Some(last.1.into()),
             "peak" => samples[1..].iter().chain([last]).map(|sample| sample.1.into()).reduce(f64::max),
             "total" => Some(increases.sum()),
             "rate" => (last.0 > first.0).then(|| increases.sum::<f64>() / f64::from(last.0 - first.0)),

@@ -211,14 +211,16 @@ fn summarize_load<'a>(load: &Measurements, windows: impl Iterator<Item = (&'a St
     summary
 }
 
-/// `name` is `WINDOW.GROUP.VALUE.STATISTIC`. A `total` is the sum over the group's nodes, and others are the highest.
+/// `name` is `WINDOW.GROUP.VALUE.STATISTIC`. `total`, `sum` and `count` add up the group's nodes, and others are the highest.
 /// The name of a fault stands for its first target.
 fn get_node_figure(nodes: &Nodes, evaluation: &Evaluation, name: &str) -> Option<f64> {
     let ((window, rest), (_, statistic)) = (name.split_once('.')?, name.rsplit_once('.')?);
     let ((group, value), &(start, end)) = (rest.rsplit_once('.')?.0.split_once('.')?, evaluation.windows.get(window)?);
     let group = evaluation.fault_targets.get(group).and_then(|targets| targets.first()).map_or(group, String::as_str);
     let values = list_statistics(nodes, [group, value, statistic], start..end).map(|(_, value)| value);
-    values.reduce(|left, right| if statistic == "total" { left + right } else { left.max(right) })
+    values.reduce(
+        |left, right| if matches!(statistic, "total" | "sum" | "count") { left + right } else { left.max(right) },
+    )
 }
 
 /// Returns the payload that each role carries per CPU-second.

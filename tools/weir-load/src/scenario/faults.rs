@@ -1,13 +1,17 @@
 //! Applies a scenario's faults at their times.
 
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
 use anyhow::{Context, Result, ensure};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
 use rustix::process::{Signal, getpriority_process};
 use weir_lab::{Lab, LinkConfig};
+use weir_sim::StallPattern;
 
 use super::file::{Action, Disk, Fault};
 use super::links::add_fault_links;
@@ -30,6 +34,9 @@ const NICE_WEIGHT_RATIO: f64 = 1.25;
 pub(super) struct Injector<'a> {
     pub nodes: &'a [Node],
     pub lab: Option<&'a Lab>,
+    pub seed: u64,
+    /// In Unix time.
+    pub ramp_start: Duration,
     /// The start and the end of the loaded phase, in Unix time.
     pub loaded: [Duration; 2],
     pub record_sample: &'a (dyn Fn(&Sample) -> Result<()> + Sync),
@@ -48,7 +55,7 @@ impl Injector<'_> {
                 copy_directory(&state, &state.with_extension(name))?;
             }
         }
-        let start = self.loaded[0] + fault.at;
+        let start = fault.at.map_or(self.ramp_start, |at| self.loaded[0] + at);
         sleep_until(start - SELECTION_LEAD_TIME);
         let targets = select_nodes(self.nodes, &fault.nodes)?;
         let local_targets = (0..).zip(targets).filter(|(_, node)| node.remote_host.is_none());
@@ -80,10 +87,16 @@ impl Injector<'_> {
                     }
                 }
                 Action::Pause => {
-                    node.send_signal(Signal::STOP);
+                    node.pause_process();
                     if wait_for_end() {
-                        node.send_signal(Signal::CONT);
+                        node.resume_process();
                     }
+                }
+                Action::Stall(pattern) => {
+                    let mut hasher = DefaultHasher::new();
+                    (self.seed, name, &node.name, start - self.ramp_start).hash(&mut hasher);
+                    let end = fault.duration.map_or(self.loaded[1], |duration| start + duration);
+                    stall_node(node, pattern, end, &mut StdRng::seed_from_u64(hasher.finish()));
                 }
                 Action::BlackHole | Action::Degrade(_) => {
                     set_links(fault.get_link().unwrap_or_default().parse()?)?;
@@ -123,6 +136,18 @@ impl Injector<'_> {
         let values = [("seconds".into(), started_at.elapsed().as_secs_f64())].into();
         let (time, role) = (get_unix_time().as_secs_f64(), format!("{name}-command"));
         (self.record_sample)(&Sample { time, node: format!("{role}/{}", node.name), role, values })
+    }
+}
+
+/// Starts no stall after the Unix time `end`.
+fn stall_node(node: &Node, pattern: &StallPattern, end: Duration, rng: &mut StdRng) {
+    while let (interval, duration) = pattern.draw_stall(rng)
+        && get_unix_time() + interval < end
+    {
+        thread::sleep(interval);
+        node.pause_process();
+        thread::sleep(duration);
+        node.resume_process();
     }
 }
 

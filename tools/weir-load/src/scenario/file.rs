@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use serde::Deserialize;
 use toml::{Table, Value};
+use weir_sim::StallPattern;
 
 use crate::deploy::Specification;
 use crate::fleet::FLEET_DEFAULTS;
@@ -128,8 +129,9 @@ pub(super) struct Link {
 pub(super) struct Fault {
     pub action: Action,
     pub nodes: String,
-    #[serde(with = "humantime_serde")]
-    pub at: Duration,
+    /// Without it, the fault starts with the ramp and has no window.
+    #[serde(default, with = "humantime_serde")]
+    pub at: Option<Duration>,
     #[serde(default, rename = "for", with = "humantime_serde")]
     pub duration: Option<Duration>,
     #[serde(default, with = "humantime_serde")]
@@ -152,12 +154,23 @@ pub(super) enum Action {
     Kill,
     Terminate,
     Pause,
+    Stall(#[serde(with = "StallTable")] StallPattern),
     BlackHole,
     /// A link description.
     Degrade(String),
     /// The part of one CPU that is left to the node.
     CpuShare(f64),
     Command(String),
+}
+
+#[derive(Deserialize)]
+#[serde(remote = "StallPattern", deny_unknown_fields)]
+struct StallTable {
+    #[serde(with = "humantime_serde")]
+    shortest: Duration,
+    #[serde(with = "humantime_serde")]
+    longest: Duration,
+    percent: u8,
 }
 
 #[derive(Deserialize, Clone, Copy, PartialEq)]
@@ -247,10 +260,17 @@ impl Scenario {
         ensure!(scenario.network.is_some() != scenario.deployment.is_some(), "expected either network or deployment");
         let loaded = scenario.get_phase("loaded")?;
         for (name, fault) in &scenario.fault {
-            ensure!(fault.at < loaded, "fault.{name}.at must be within the loaded phase of {loaded:?}");
+            ensure!(fault.at < Some(loaded), "fault.{name}.at must be within the loaded phase of {loaded:?}");
             ensure!(fault.every != Some(Duration::ZERO), "fault.{name}.every must be above 0");
             if let Action::CpuShare(share) = fault.action {
                 ensure!(0.0 < share && share < 1.0, "fault.{name}: cpu_share must be between 0 and 1, not {share}");
+            }
+            if let Action::Stall(StallPattern { shortest, longest, percent }) = fault.action {
+                ensure!((1..100).contains(&percent), "fault.{name}: percent must be from 1 to 99, not {percent}");
+                ensure!(!shortest.is_zero(), "fault.{name}: shortest must be above 0");
+                ensure!(shortest <= longest, "fault.{name}: shortest {shortest:?} exceeds longest {longest:?}");
+            } else {
+                ensure!(fault.at.is_some(), "fault.{name} needs at; only a stall can start with the ramp");
             }
             let is_link_fault = fault.peers.is_some() || fault.direction.is_some() || fault.connection.is_some();
             match fault.get_link() {
@@ -347,9 +367,10 @@ impl Scenario {
         let (ramp, warmup) = (get_seconds("ramp")?, get_seconds("warmup")?);
         let start = ramp + get_seconds("unloaded")?;
         let end = start + get_seconds("loaded")?;
+        let timed_faults = self.fault.iter().filter_map(|(name, fault)| Some((name, fault.at?)));
         // A keystroke counts where it was scheduled, so those of the second before a fault belong to that fault.
         let find_next_fault = |second: usize| {
-            let seconds = self.fault.values().map(|fault| start + fault.at.as_secs() as usize);
+            let seconds = timed_faults.clone().map(|(_, at)| start + at.as_secs() as usize);
             seconds.filter(|&other| other > second).min().map_or(end, |next| next - 1)
         };
         let mut windows = BTreeMap::from(
@@ -363,8 +384,8 @@ impl Scenario {
             ]
             .map(|(name, window)| (name.to_owned(), window)),
         );
-        for (name, fault) in &self.fault {
-            let first = start + fault.at.as_secs() as usize;
+        for (name, at) in timed_faults.clone() {
+            let first = start + at.as_secs() as usize;
             windows.insert(name.clone(), (first.saturating_sub(1), find_next_fault(first)));
             windows.insert(format!("{name}_settled"), (first + SETTLING_SECONDS, find_next_fault(first)));
         }
@@ -374,7 +395,7 @@ impl Scenario {
         if let Some(name) = self.load.keys().find(|name| windows.contains_key(*name)) {
             bail!("load.{name} has the name of a window");
         }
-        let fault_times = self.fault.values().map(|fault| start as f64 + fault.at.as_secs_f64()).collect();
+        let fault_times = timed_faults.map(|(_, at)| start as f64 + at.as_secs_f64()).collect();
         Ok(Evaluation { start_time, windows, fault_times, figures: self.figures.clone(), ..Evaluation::default() })
     }
 }

@@ -36,6 +36,8 @@ pub(super) struct Node {
     pub cpus: Vec<usize>,
     /// Shared with the lab's selectors, so that links follow a restart.
     pub pid: Arc<AtomicU32>,
+    /// The faults that have stopped the process, and have not ended yet.
+    pub pause_count: Mutex<usize>,
     /// A pidfd, which unlike an id cannot come to mean another process, and the child to reap.
     pub process: Mutex<Option<(Arc<OwnedFd>, Option<Child>)>>,
 }
@@ -73,6 +75,21 @@ impl Node {
     pub fn send_signal(&self, signal: Signal) {
         if let Some((descriptor, _)) = &*self.lock_process() {
             _ = pidfd_send_signal(descriptor, signal);
+        }
+    }
+
+    /// Stops the process until each call is matched by one of [`Self::resume_process`].
+    pub fn pause_process(&self) {
+        let mut pause_count = self.pause_count.lock().expect("no thread panics while it holds the count");
+        *pause_count += 1;
+        self.send_signal(Signal::STOP);
+    }
+
+    pub fn resume_process(&self) {
+        let mut pause_count = self.pause_count.lock().expect("no thread panics while it holds the count");
+        *pause_count -= 1;
+        if *pause_count == 0 {
+            self.send_signal(Signal::CONT);
         }
     }
 

@@ -4,15 +4,18 @@
 
 use std::collections::BTreeMap;
 use std::path::Path;
+use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use weir_directory::Role;
 use weir_endpoint::ReportKind;
 use weir_sim::{AccessLink, Expectation, HostId, LinkConfig, LinkLocation, Simulation, Source, StreamHandle, Topology};
 
 use super::file::{Action, Direction, Fault, Scenario, flatten_table};
 use super::node::{Node, select_nodes};
 use crate::Workload;
+use crate::deploy::{self, PathModel, Site};
 use crate::dial::ServiceAddress;
 use crate::generator::traffic::{Planner, StreamPlan};
 use crate::measurements::{ByteCounts, Measurements, StreamClass, StreamReport};
@@ -31,6 +34,8 @@ struct Network {
     nodes: Vec<Node>,
     hosts: BTreeMap<String, HostId>,
     site_count: usize,
+    /// The paths from each client's region.
+    paths: BTreeMap<HostId, Rc<PathModel>>,
 }
 
 /// What has been observed of one stream.
@@ -71,16 +76,20 @@ pub(super) fn run_simulation(scenario: &Scenario, output: &Path) -> Result<()> {
         arguments.retain(|argument| !argument.starts_with("--access"));
         let clients = network.select_hosts(load.clients.as_deref().unwrap_or("client"), &[])?;
         observers.extend(network.add_streams(name, &Workload::parse_arguments(&arguments.join(" "))?, &clients)?);
-        let (unloaded, loaded) = (unloaded.clone(), loaded.clone());
+        let (unloaded, loaded, client_count) = (unloaded.clone(), loaded.clone(), clients.len());
         // Merging needs a start time.
-        results
-            .generators
-            .insert(name.clone(), Measurements { start_time: STEP, unloaded, loaded, ..Measurements::default() });
+        results.generators.insert(
+            name.clone(),
+            Measurements { start_time: STEP, client_count, unloaded, loaded, ..Measurements::default() },
+        );
         evaluation.loads.insert(name.clone(), name.clone());
     }
     let [start, end] = [loaded.start, loaded.end].map(|second| Duration::from_secs(second as u64));
-    let mut changes: Vec<_> =
-        scenario.fault.iter().map(|(name, fault)| (start + fault.at, Change::Begin(name, fault))).collect();
+    let mut changes: Vec<_> = scenario
+        .fault
+        .iter()
+        .map(|(name, fault)| (fault.at.map_or(Duration::ZERO, |at| start + at), Change::Begin(name, fault)))
+        .collect();
     let has_keystrokes = observers.iter().any(|observer| observer.class == StreamClass::Probe);
     let mut now = Duration::ZERO;
     while now < end + if has_keystrokes && !scenario.fault.is_empty() { KEYSTROKE_TIMEOUT } else { Duration::ZERO } {
@@ -94,8 +103,9 @@ pub(super) fn run_simulation(scenario: &Scenario, output: &Path) -> Result<()> {
                         let hosts = network.select_hosts(&fault.nodes, &observers)?;
                         targets.extend(network.hosts.iter().filter(|it| hosts.contains(it.1)).map(|it| it.0.clone()));
                     }
-                    let undo =
-                        network.begin_fault(fault, targets, &observers).with_context(|| format!("fault.{name}"))?;
+                    let undo = network
+                        .begin_fault(fault, targets, &observers, end - time)
+                        .with_context(|| format!("fault.{name}"))?;
                     changes.extend(undo.into_iter().filter_map(|change| Some((time + fault.duration?, change))));
                     let next = fault
                         .every
@@ -113,10 +123,10 @@ pub(super) fn run_simulation(scenario: &Scenario, output: &Path) -> Result<()> {
             observers.iter_mut().filter(|it| is_boundary || !matches!(it.class, StreamClass::Probe | StreamClass::Idle))
         {
             let measurements = results.generators.get_mut(&observer.load).expect("every load has measurements");
-            observer.poll_stream(&network.simulation, now, steady.contains(&second), measurements);
+            observer.poll_stream(&network, now, steady.contains(&second), measurements);
         }
         if is_boundary {
-            network.sample_relays(now, &mut results.nodes);
+            network.sample_nodes(now, &mut results.nodes);
         }
     }
     for observer in observers {
@@ -155,6 +165,8 @@ impl Network {
         for (key, value) in settings {
             match key.as_str() {
                 "connector.relay_count" => topology.connector_config.relay_count = value.parse()?,
+                "connector.workers" => topology.connector_config.worker_count = value.parse()?,
+                "relay.workers" => topology.relay_config.worker_count = value.parse()?,
                 "client.standby_circuits" => topology.client_config.standby_circuits = value.parse()?,
                 "relay.client_link_timeout" => {
                     topology.relay_config.client_link_timeout = humantime::parse_duration(&value)?
@@ -171,6 +183,9 @@ impl Network {
                 .enumerate()
                 .for_each(|(column, rtt)| topology.set_region_rtt(row, column, Duration::from_secs_f64(rtt / 1e3)));
         }
+        let mut layout = deploy::Topology { rtt_ms, ..Default::default() };
+        layout.sites.resize(sites.len().max(1), Site { connectors: Vec::new(), services: Vec::new() });
+        let mut clients_by_region = BTreeMap::<_, Vec<_>>::new();
         for (region, tags, site, [relay_count, connector_count, client_count]) in groups {
             for index in 0..relay_count + connector_count + client_count {
                 let host = match index.checked_sub(relay_count) {
@@ -178,6 +193,12 @@ impl Network {
                     Some(index) if index < connector_count => topology.add_connector(region, site),
                     Some(_) => topology.add_client(region, AccessLink::DATA_CENTER),
                 };
+                let placement = (topology.get_name(host).clone(), region);
+                match topology.get_role(host) {
+                    Role::Relay => layout.relays.push(placement),
+                    Role::Connector => layout.sites[site].connectors.push(placement),
+                    Role::Client => clients_by_region.entry(region).or_default().push(host),
+                }
                 let mut node = Node::default();
                 (node.name, node.role) = (topology.get_name(host).to_string(), topology.get_role(host).to_string());
                 node.tags = tags.iter().cloned().chain((node.role == "client").then(|| "clients".into())).collect();
@@ -185,9 +206,14 @@ impl Network {
                 nodes.push(node);
             }
         }
+        let mut paths = BTreeMap::new();
+        for (region, clients) in clients_by_region.into_iter().filter(|_| !layout.rtt_ms.is_empty()) {
+            let model = Rc::new(PathModel::new(&layout, region, false)?);
+            paths.extend(clients.into_iter().map(|client| (client, model.clone())));
+        }
         let mut simulation = Simulation::new(topology, scenario.seed);
         (simulation.expectation, simulation.steps_per_conservation_check) = (Expectation::Safety, 1000);
-        let mut network = Self { simulation, nodes, hosts, site_count: sites.len().max(1) };
+        let mut network = Self { simulation, nodes, hosts, site_count: layout.sites.len(), paths };
         for (name, link) in &scenario.link {
             let [first, second] = &link.between;
             let near = network.select_hosts(first, &[])?;
@@ -220,7 +246,7 @@ impl Network {
     fn select_hosts(&self, text: &str, observers: &[Observer]) -> Result<Vec<HostId>> {
         let resolve_term = |term: &str| {
             let host = if let Some(candidates) = term.strip_prefix("busiest:") {
-                self.select_hosts(candidates, &[])?.into_iter().max_by_key(|&host| self.sum_over_workers(host).0)
+                self.select_hosts(candidates, &[])?.into_iter().max_by_key(|&host| self.count_circuits(host))
             } else if let [client, kind, position] = term.split('/').collect::<Vec<_>>()[..] {
                 ensure!(kind == "active", "the simulator cannot select {term}");
                 let is_own = |it: &&Observer| {
@@ -248,6 +274,7 @@ impl Network {
         fault: &Fault,
         targets: &[String],
         observers: &[Observer],
+        remaining_time: Duration,
     ) -> Result<Vec<Change<'a>>> {
         ensure!(
             fault.connection.is_none() && fault.disk.is_none() && fault.stagger.is_zero(),
@@ -257,6 +284,11 @@ impl Network {
             fault.peers.as_deref().filter(|&it| it != "all").map(|it| self.select_hosts(it, observers)).transpose()?;
         let mut undo = Vec::new();
         for host in targets.iter().map(|name| self.hosts[name]) {
+            if let Action::Stall(pattern) = fault.action {
+                let duration = fault.duration.unwrap_or(remaining_time);
+                self.simulation.inject_fault(weir_sim::Fault::Stall(host, pattern, duration))?;
+                continue;
+            }
             let Some(added) = fault.get_link().map(str::parse::<LinkConfig>).transpose()? else {
                 self.simulation.inject_fault(match fault.action {
                     Action::Kill => weir_sim::Fault::Crash(host),
@@ -348,19 +380,53 @@ impl Network {
         Ok(plans.into_iter().map(add_stream).collect())
     }
 
-    /// Returns a relay's circuits and queued cells.
-    fn sum_over_workers(&self, host: HostId) -> (usize, usize) {
-        let workers = self.simulation.get_relay_workers(host);
-        workers.fold((0, 0), |sum, worker| (sum.0 + worker.circuit_count(), sum.1 + worker.queued_cell_count()))
+    fn count_circuits(&self, relay: HostId) -> usize {
+        self.simulation.get_relay_workers(relay).map(|worker| worker.circuit_count()).sum()
     }
 
-    fn sample_relays(&self, now: Duration, series: &mut BTreeMap<String, NodeSeries>) {
-        for node in self.nodes.iter().filter(|node| node.role == "relay") {
-            let (circuit_count, cell_count) = self.sum_over_workers(self.hosts[&node.name]);
-            let values = [("circuits".into(), circuit_count as f64), ("queued_cells".into(), cell_count as f64)];
-            let series =
-                series.entry(node.name.clone()).or_insert(NodeSeries { role: "relay".into(), ..NodeSeries::default() });
-            series.add_sample(now.as_secs_f32(), values.into());
+    /// Returns the RTT of the path that a new stream like this one would take, over the best to its site.
+    fn get_path_stretch(&self, handle: StreamHandle) -> Option<f64> {
+        let plan = &self.simulation.get_stream(handle).plan;
+        let client = self.simulation.get_client(plan.client_host)?;
+        let path = client.get_ready_path(&weir_sim::get_service_name(plan.site), plan.isolation_key)?;
+        let (rtt_ms, best_rtt_ms) = self.paths.get(&plan.client_host)?.get_rtts_ms(path, plan.site)?;
+        (best_rtt_ms > 0.0).then(|| rtt_ms / best_rtt_ms)
+    }
+
+    /// The names are those of real nodes. All clients together are the node `clients`.
+    fn sample_nodes(&self, now: Duration, series: &mut BTreeMap<String, NodeSeries>) {
+        let mut samples = BTreeMap::<_, BTreeMap<String, f64>>::new();
+        for node in &self.nodes {
+            let host = self.hosts[&node.name];
+            let mut add_value = |key, name: &str, value| {
+                *samples.entry(key).or_default().entry(name.into()).or_default() += value as f64;
+            };
+            for (index, worker) in self.simulation.get_relay_workers(host).enumerate() {
+                let statistics = worker.collect_statistics();
+                let values = [
+                    ("circuits", statistics.circuit_count as u64),
+                    ("queued_cells", statistics.queued_cell_count as u64),
+                    ("created_circuits_total", statistics.created_circuit_count),
+                    ("shed_circuits_total", statistics.shed_circuit_count),
+                    ("forwarded_cells_total", statistics.forwarded_cell_count),
+                    ("links.client", statistics.client_link_count as u64),
+                    ("degraded_links", statistics.degraded_link_count as u64),
+                    ("degraded", (index == 0 && worker.shared().get_impairment().is_degraded()).into()),
+                ];
+                values.into_iter().for_each(|(name, value)| add_value((node.name.as_str(), "relay"), name, value));
+            }
+            if let Some(client) = self.simulation.get_client(host) {
+                let (statistics, key) = (client.collect_subflow_statistics(), ("clients", "clients"));
+                add_value(key, "descriptors", self.simulation.count_sockets(host) as u64);
+                add_value(key, "copying_sessions", statistics.copying_session_count as u64);
+                for (reason, count) in statistics.move_counts {
+                    add_value(key, &format!("path_changes_total.{reason}"), count);
+                }
+            }
+        }
+        for ((name, role), values) in samples {
+            let series = series.entry(name.into()).or_insert(NodeSeries { role: role.into(), ..NodeSeries::default() });
+            series.add_sample(now.as_secs_f32(), values);
         }
     }
 }
@@ -376,19 +442,16 @@ fn list_locations(host: HostId, peers: Option<&[HostId]>) -> Vec<[LinkLocation; 
 }
 
 impl Observer {
-    fn poll_stream(
-        &mut self,
-        simulation: &Simulation,
-        now: Duration,
-        is_steady: bool,
-        measurements: &mut Measurements,
-    ) {
-        let (stream, index) = (simulation.get_stream(self.handle), (now - STEP).as_secs() as usize);
+    fn poll_stream(&mut self, network: &Network, now: Duration, is_steady: bool, measurements: &mut Measurements) {
+        let (stream, index) = (network.simulation.get_stream(self.handle), (now - STEP).as_secs() as usize);
         let new_bytes = stream.count_read_bytes() - self.read_bytes;
         if new_bytes == 0 {
             return;
         }
         let second = measurements.get_second_mut(index);
+        if let Some(stretch) = (self.read_bytes == 0).then(|| network.get_path_stretch(self.handle)).flatten() {
+            second.path_stretch.record_value((stretch * 1e3).round() as u64, 1);
+        }
         self.read_bytes += new_bytes;
         self.window_bytes += if is_steady { new_bytes } else { 0 };
         second.bytes.down += new_bytes;
@@ -431,6 +494,11 @@ impl Observer {
                 goodput_mbit_s,
                 longest_pause_ms,
             });
+        }
+        for time in stream.list_one_sided_interruptions(simulation.now()) {
+            let second =
+                measurements.get_second_mut((simulation.get_elapsed() - (simulation.now() - time)).as_secs() as usize);
+            *second.errors.entry("one_sided_interruption".into()).or_default() += 1;
         }
         let (Some(client), mut interrupted_at) = (&stream.client, None) else { return };
         for (time, report) in &client.reports {

@@ -362,7 +362,9 @@ impl<'a> Testbed<'a> {
         let loaded = [first, end].map(|second| Duration::from_secs(start_time + second as u64));
         let record_sample =
             |sample: &Sample| Ok((&samples).write_all((serde_json::to_string(sample)? + "\n").as_bytes())?);
-        let injector = &Injector { nodes: &self.nodes, lab: self.lab, loaded, record_sample: &record_sample };
+        let (seed, ramp_start) = (scenario.seed, Duration::from_secs(start_time));
+        let injector =
+            &Injector { nodes: &self.nodes, lab: self.lab, seed, ramp_start, loaded, record_sample: &record_sample };
         let is_done = AtomicBool::new(false);
         let fault_targets = thread::scope(|scope| {
             scope.spawn(|| {
