@@ -53,6 +53,11 @@ finish_stages() {
     read_stage_output "$name"
     failed_stages+=("$name")
   done
+  # A viewer may show only the end of the output.
+  for name in "${failed_stages[@]}"; do
+    echo "=== The end of $name, which failed"
+    read_stage_output "$name" | tail -n 30 | cut -c 1-400
+  done
   rm -r "$stage_directory"
   echo "=== All stages, in $SECONDS s"
   printf '%s\n' "${stage_results[@]}"

@@ -107,7 +107,7 @@ def main() -> int:
     resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
     directory = Path(tempfile.mkdtemp(prefix="weir-promises-"))
     print(f"seed {options.seed}, output directory {directory}", flush=True)
-    failed_names = []
+    failures: dict[str, str] = {}
     # A scenario's listeners and stuck threads end with its process.
     with ProcessPoolExecutor(options.jobs, max_tasks_per_child=1) as executor:
         futures = {
@@ -118,12 +118,15 @@ def main() -> int:
         }
         for name, future in futures.items():
             has_passed, lines = future.result()
-            print(f"{name}: " + "\n".join(lines), flush=True)
+            report = f"{name}: " + "\n".join(lines)
             if has_passed:
+                print(report, flush=True)
                 shutil.rmtree(directory / name)
             else:
-                failed_names.append(name)
-    if not failed_names:
+                failures[name] = report
+    if failures:
+        print(*failures.values(), sep="\n")
+    else:
         directory.rmdir()
-    print(f"FAILED {', '.join(failed_names)}" if failed_names else "passed", f"in {time.time() - started_at:.0f} s")
-    return int(bool(failed_names))
+    print(f"FAILED {', '.join(failures)}" if failures else "passed", f"in {time.time() - started_at:.0f} s")
+    return int(bool(failures))
