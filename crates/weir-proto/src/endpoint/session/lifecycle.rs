@@ -104,7 +104,9 @@ impl Session {
 
     /// The far end may still hold a stream whose `End` it lacks, and would reset it although it is complete.
     fn get_lease_without_streams(&self) -> Lease {
-        let owes_signal = !self.streams.is_empty() || self.has_unacknowledged_end();
+        // A far end that closed its circuit as `Finished` has no stream that waits for an `End`.
+        let is_finished = self.outage().is_some_and(|outage| outage.cause.reason == Reason::Finished);
+        let owes_signal = !self.streams.is_empty() || (self.has_unacknowledged_end() && !is_finished);
         Lease::from(IDLE_LEASE).max(if owes_signal { self.lease } else { Lease::MIN })
     }
 }

@@ -320,3 +320,21 @@ fn a_session_that_is_removed_at_the_circuit_limit_has_delivered_its_last_signals
     }
     Ok(())
 }
+
+/// The connector's `End` answers the client's, and asks for no acknowledgement.
+#[test]
+fn a_session_that_its_client_has_finished_is_not_held_for_the_lease() -> TestResult {
+    for idle_ms in [1, 10, 30, 100, 1000] {
+        let mut topology = create_topology(3);
+        topology.client_config.idle_circuit_timeout = millis(idle_ms);
+        let (mut simulation, client) = start_simulation(topology, 1)?;
+        let mut plan = StreamPlan::upload(client, 0, 1 << 30);
+        (plan.client.abort_after, plan.service.stall) = (Some(seconds(1)), seconds(0)..seconds(1000));
+        simulation.add_stream(plan);
+        simulation.run_until_closed(seconds(40))?;
+        simulation.run_for(seconds(30))?;
+        let connector = simulation.get_connector(get_first_host(&simulation, Role::Connector)).unwrap();
+        assert_eq!((connector.count_sessions(), connector.budget().reserved()), (0, 0), "idle_ms = {idle_ms}");
+    }
+    Ok(())
+}
