@@ -36,7 +36,7 @@ A witness must notice in time, and an idle link between relays has a heartbeat o
 - Watching only the link in use missed the deadline in 1 of 3,000 seeds. Relays that dial each other at once have a second link, which took over and was found dead 1.7 s later.
 - Watching among up to 8 relays also made the health monitor faster, and a download among 6 relays then moved for 50 ms of extra delay. The limit is 5.
 
-A minority cannot tell the others' failure from its own isolation. A model tester cut off a site together with one or two of six relays, and the connector reset its streams although four relays worked. Resetting for 4 of 6 hung relays and keeping those streams cannot both be had. 8444553 kept the streams, by counting silence only for one or two relays at a time. That broke the promise of a reset within 5 s when no circuit is possible, so it was taken back: an endpoint that is cut off with fewer than three relays is reset. Large networks find the shortage [late](bugs/late-shortage.md).
+A minority cannot tell the others' failure from its own isolation. A model tester cut off a site together with one or two of six relays, and the connector reset its streams although four relays worked. Resetting for 4 of 6 hung relays and keeping those streams cannot both be had. 8444553 kept the streams, by counting silence only for one or two relays at a time. That broke the promise of a reset within 5 s when no circuit is possible, so it was taken back: an endpoint that is cut off with fewer than three relays is reset. Large networks at first found the shortage [late](bugs/late-shortage.md).
 
 The lease first ended 0.5 s early for every value, so that "5s" met its deadline. An outage just shorter than `roaming_timeout` then lost streams that the previous release kept. Now only the shortest lease ends early, and the others 2 s after the dated failure's lease, since a failure is dated by the last heartbeat before it.
 

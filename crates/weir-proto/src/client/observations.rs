@@ -224,10 +224,11 @@ impl Client {
         let (heard_links, heard_relays): (Vec<_>, Vec<_>) = heard.map(|(id, link)| (id, &link.peer().name)).unzip();
         let reports = heard_links.iter().filter_map(|id| self.relay_reports.0.get(id));
         let shortages = reports.map(|report| report.shortage.as_ref().filter(|_| report.received_at >= oldest_time));
+        let has_spare_relay = self.directory.enrolled_relays().nth(PATH_RELAY_COUNT).is_some();
         let is_current = watch.answered_at >= oldest_time;
         Observations {
             end_reason,
-            relay_shortage_since: find_relay_shortage(&heard_relays, shortages),
+            relay_shortage_since: find_relay_shortage(&heard_relays, shortages, has_spare_relay),
             connector_closed_at: match watch.presence {
                 Presence::Lost { lost_at, is_closed: true } if is_current => Some(lost_at),
                 _ => None,

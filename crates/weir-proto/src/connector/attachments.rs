@@ -133,15 +133,17 @@ impl Attachments {
     }
 
     /// Returns what the relays have said that concerns every session.
-    pub fn collect_observations(&self, now: Instant) -> Observations {
+    pub fn collect_observations(&self, now: Instant, directory: Option<&Directory>) -> Observations {
         // One relay with a wrong directory must not end anything. Every network has this many.
         let is_revoked = self.relays.values().filter(|relay| relay.has_revoked).count() >= PATH_RELAY_COUNT
             && !self.relays.values().any(RelayState::has_usable_link);
         let heard = self.relays.iter().filter(|(_, it)| it.has_usable_link() && now - it.answered_at <= MAX_ANSWER_AGE);
         let names: Vec<_> = heard.clone().map(|(name, _)| name).collect();
+        let reports = heard.map(|(_, relay)| relay.shortage.as_ref());
+        let has_spare_relay = directory.is_none_or(|it| it.enrolled_relays().nth(PATH_RELAY_COUNT).is_some());
         Observations {
             end_reason: is_revoked.then_some(Reason::Refused(AdmissionError::Revoked)),
-            relay_shortage_since: find_relay_shortage(&names, heard.map(|(_, relay)| relay.shortage.as_ref())),
+            relay_shortage_since: find_relay_shortage(&names, reports, has_spare_relay),
             ..Observations::default()
         }
     }

@@ -14,7 +14,8 @@ use crate::{
 impl Connector {
     /// Lets every session decide again when the relays start to report a reason for a reset.
     pub(super) fn update_observations(&mut self, now: Instant) {
-        let current = self.shared.attachments.lock().collect_observations(now);
+        let directory = self.shared.get_directory();
+        let current = self.shared.attachments.lock().collect_observations(now, directory.as_deref());
         let previous = std::mem::replace(&mut *self.shared.observations.lock(), current);
         if (current.end_reason.is_some() && previous.end_reason.is_none())
             || (current.relay_shortage_since.is_some() && previous.relay_shortage_since.is_none())

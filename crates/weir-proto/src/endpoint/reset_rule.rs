@@ -68,12 +68,16 @@ impl ShortageReport {
 }
 
 /// Returns since when fewer than three relays have worked, given the relays that this endpoint hears and their `reports`.
-/// One of them that reports nothing, or that another one cannot reach, shows a partition, which a path may avoid.
+/// One of them that reports nothing, or that another one cannot reach, shows a partition, which a path may avoid,
+/// unless the network has no relay to spare.
 pub(crate) fn find_relay_shortage<'a>(
     heard_relays: &[&Name],
     reports: impl Iterator<Item = Option<&'a ShortageReport>>,
+    has_spare_relay: bool,
 ) -> Option<Instant> {
-    let is_complete = |report: &&ShortageReport| heard_relays.iter().all(|name| report.working_relays.contains(name));
+    let is_complete = |report: &&ShortageReport| {
+        !has_spare_relay || heard_relays.iter().all(|name| report.working_relays.contains(name))
+    };
     let times: Option<Vec<_>> = reports.map(|report| Some(report.filter(is_complete)?.since)).collect();
     times?.into_iter().min()
 }
@@ -154,12 +158,15 @@ mod tests {
             since: FAILED_AT,
         };
         let (pair, isolated) = (create_report(&[&first, &second]), create_report(&[&first]));
-        let find = |heard: &[&Name], reports: &[_]| find_relay_shortage(heard, reports.iter().copied());
+        let find = |heard: &[&Name], reports: &[_]| find_relay_shortage(heard, reports.iter().copied(), true);
         assert_eq!(find(&[&first, &second], &[Some(&pair), Some(&pair)]), Some(FAILED_AT));
         assert_eq!(find(&[&first], &[Some(&isolated)]), Some(FAILED_AT));
         assert_eq!(find(&[], &[]), None);
         assert_eq!(find(&[&first, &second], &[Some(&pair), None]), None);
         assert_eq!(find(&[&first, &third], &[Some(&pair)]), None);
         assert_eq!(find(&[&first, &second], &[Some(&isolated), Some(&pair)]), None);
+        let find_among_three = |reports: [_; 2]| find_relay_shortage(&[&first, &second], reports.into_iter(), false);
+        assert_eq!(find_among_three([Some(&isolated), Some(&pair)]), Some(FAILED_AT));
+        assert_eq!(find_among_three([Some(&isolated), None]), None);
     }
 }

@@ -64,7 +64,7 @@ pub(super) struct GossipState {
     is_peer_synchronized: bool,
     is_peer_subscribed: bool,
     pub has_peer_shortage: bool,
-    is_subscribed: bool,
+    pub is_subscribed: bool,
     /// When this relay last wanted the link for gossip or for measuring a region.
     needed_at: Instant,
     /// What the last gossip announced, and its `is_subscribed`.

@@ -43,7 +43,7 @@ const GUARANTEED_LINKS_PER_IDENTITY: usize = 16;
 const CIRCUITS_PER_CLIENT_LINK: usize = 2;
 /// A peer that finds a link silent closes it. By then this end's ping has been unanswered for at least this long.
 const MIN_SILENT_PING_AGE: Duration = Duration::from_secs(1);
-/// A link keeps its short heartbeat for this long after [`Relay::observe_relays`] has asked for it.
+/// A link keeps its short heartbeat for this long after it was last watched.
 const WATCH_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_CLIENT_GOSSIP_SIZE: usize = 1 << 10;
 
@@ -52,6 +52,13 @@ pub(super) struct LinkState {
     pub watched_at: Instant,
     idle_sweep_count: u32,
     reservation: Option<Reservation>,
+}
+
+impl LinkState {
+    /// Whether `link`, which leads to a relay, keeps a short heartbeat.
+    pub fn is_watched(&self, now: Instant, link: &Link<CircuitSide>) -> bool {
+        link.circuit_count() > 0 || now - self.watched_at < WATCH_TIMEOUT
+    }
 }
 
 /// What one client identity has at this relay.
@@ -454,7 +461,7 @@ impl Relay {
         }
         for &id in &self.infrastructure_links {
             let (Some(link), Some(state)) = (self.links.get(id), self.link_states.get_mut(id)) else { continue };
-            if link.peer().role != Role::Relay || link.circuit_count() > 0 || now - state.watched_at < WATCH_TIMEOUT {
+            if link.peer().role != Role::Relay || state.is_watched(now, link) {
                 state.idle_sweep_count = 0;
                 continue;
             }

@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
+    ops::Range,
     sync::Arc,
     time::Duration,
 };
@@ -19,6 +20,8 @@ const MIN_MIDDLE_COUNT: usize = 12;
 /// From other regions, in case a detour is faster or a standby needs one.
 const MIN_DETOUR_COUNT: usize = 2;
 const MAX_DEGRADED_COUNT: usize = 8;
+/// After a connector has closed a link: from when its other relays' statuses are due, until its streams' reset is.
+const DOUBT_PERIOD: Range<Duration> = Duration::from_millis(500)..Duration::from_secs(5);
 
 /// What a node may publish, in bytes per second. Relays accept twice as much, since delays can bunch statuses up.
 const SOURCE_RATE: f64 = 2048.0;
@@ -72,6 +75,8 @@ pub(super) struct StatusStore {
     changes: VecDeque<Name>,
     /// For each connector, the relays whose status has listed it as attached or lost. Some may no longer do so.
     attachments: BTreeMap<Name, BTreeSet<Name>>,
+    /// The uptime at which each connector last closed a link, for those that did so recently.
+    close_times: BTreeMap<Name, Duration>,
     quotas: BTreeMap<Name, StatusQuota>,
     /// Each degraded relay, with the neighbors whose statuses show it. `None` after a change, until it is needed.
     degraded_relays: Option<BTreeMap<Name, Vec<Name>>>,
@@ -132,6 +137,11 @@ impl StatusStore {
             for connector in body.connector_rtts.keys().chain(body.lost_connectors.keys()) {
                 self.attachments.entry(connector.clone()).or_default().insert(name.clone());
             }
+            for (connector, loss) in body.lost_connectors.iter().filter(|(_, loss)| loss.is_closed) {
+                let closed_at = uptime.saturating_sub(age + Duration::from_millis(loss.age_ms.into()));
+                let latest = self.close_times.entry(connector.clone()).or_default();
+                *latest = closed_at.max(*latest);
+            }
         }
         self.change_count += 1;
         self.changes.push_back(name.clone());
@@ -142,6 +152,7 @@ impl StatusStore {
     pub fn remove_expired(&mut self, uptime: Duration) {
         self.table.remove_expired(uptime);
         self.quotas.retain(|name, _| self.table.get(name.as_str()).is_some());
+        self.close_times.retain(|_, closed_at| uptime < *closed_at + DOUBT_PERIOD.end);
         self.degraded_relays = None;
         self.attachments.retain(|connector, relays| {
             relays
@@ -218,6 +229,21 @@ impl StatusStore {
         let statuses = self.collect_statuses(selected, uptime);
         self.degraded_relays = Some(degraded_relays);
         statuses
+    }
+
+    /// Returns the relays that still list a connector which has just closed a link and has signed nothing since. One that
+    /// has failed with the connector lists it until its status expires.
+    pub fn select_doubted_relays(&self, uptime: Duration) -> BTreeSet<Name> {
+        let mut doubted_relays = BTreeSet::new();
+        for (connector, &closed_at) in &self.close_times {
+            let close_age = uptime.saturating_sub(closed_at);
+            let has_signed = self.table.get_signed(connector.as_str(), uptime).is_some_and(|(_, age)| age < close_age);
+            if DOUBT_PERIOD.contains(&close_age) && !has_signed {
+                let relays = self.attachments.get(connector).into_iter().flatten();
+                doubted_relays.extend(relays.filter(|relay| is_attached(&self.table, relay, connector)).cloned());
+            }
+        }
+        doubted_relays
     }
 
     fn find_degraded_relays(&self, directory: &Directory) -> BTreeMap<Name, Vec<Name>> {

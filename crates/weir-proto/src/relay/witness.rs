@@ -2,21 +2,24 @@
 //!
 //! A relay that has just started, was paused or was cut off finds few others too, although they may all be about to
 //! return. So it reports only a fall that it has witnessed: it has seen three relays work, and has heard a peer ever since.
+//!
+//! It watches the relays whose statuses it subscribes to. While two relays answer in time, three work. Otherwise it
+//! watches all its links, and if those are late too, it dials all other relays at once. So it knows of a shortage within
+//! one dial's timeout at any network size.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use weir_directory::{Directory, Name, Role};
 
-use super::Relay;
+use super::{Relay, neighbors::LinkState};
 use crate::{
     Instant,
-    link::{Link, SERVER_HEARTBEAT},
+    gossip::get_uptime,
+    link::{Link, LinkHealth, SERVER_HEARTBEAT},
     time::to_u32,
     wire::{PATH_RELAY_COUNT, RelayShortage},
 };
 
-/// Among this many working relays or fewer, a relay watches all the others.
-const SMALL_NETWORK_SIZE: usize = 5;
 /// A longer gap between ticks, or between bytes from any peer, can hide an outage of all relays.
 const MAX_OBSERVATION_GAP: Duration = Duration::from_millis(1500);
 
@@ -75,13 +78,20 @@ impl Relay {
             Witness::Uninformed { since } if self.path_seen_at <= since => self.witness,
             _ => Witness::Observing { checked_at: now },
         };
-        let working_relays: Vec<_> =
-            self.select_working_relays(&directory).take(SMALL_NETWORK_SIZE + 1).cloned().collect();
-        if working_relays.len() <= SMALL_NETWORK_SIZE {
-            self.watch_relays(now, &working_relays);
+        let is_observing = matches!(self.witness, Witness::Observing { .. });
+        self.watch_links(now, |_, state| state.gossip.is_subscribed);
+        if is_observing && !self.has_responsive_path(now) {
+            self.watch_links(now, |_, _| true);
+            if !self.has_responsive_path(now) {
+                self.watch_relays(now, &self.select_working_relays(&directory).cloned().collect());
+            }
         }
+        // A client resets the streams of a closed connector only once its entry finds these relays unreachable.
+        let doubted_relays = self.shared.statuses.lock().select_doubted_relays(get_uptime(now));
+        self.watch_relays(now, &doubted_relays);
+        let working_relays: Vec<_> = self.select_working_relays(&directory).take(PATH_RELAY_COUNT).cloned().collect();
         let mut shortage = self.shared.shortage.lock();
-        let is_short = working_relays.len() < PATH_RELAY_COUNT && matches!(self.witness, Witness::Observing { .. });
+        let is_short = working_relays.len() < PATH_RELAY_COUNT && is_observing;
         *shortage = is_short.then(|| {
             let relays = directory.enrolled_relays().filter_map(|(name, _)| self.neighbors.get(name));
             let last_loss_at = relays.filter_map(|neighbor| neighbor.loss).map(|loss| loss.failed_at).max();
@@ -114,14 +124,30 @@ impl Relay {
         (silent_count > 0 || links.clone().next().is_some()) && links.clone().all(is_unanswered)
     }
 
+    /// Whether two relays answer a short heartbeat in time. An idle link looks responsive for seconds after a failure.
+    fn has_responsive_path(&self, now: Instant) -> bool {
+        let ids = self.neighbors.values().filter_map(|neighbor| neighbor.link);
+        let links = ids.filter_map(|id| Some((self.links.get(id)?, self.link_states.get(id)?)));
+        let watched = links.filter(|(link, state)| link.peer().role == Role::Relay && state.is_watched(now, link));
+        let mut responsive = watched.filter(|(link, _)| link.get_health(now) == LinkHealth::Responsive);
+        responsive.nth(PATH_RELAY_COUNT - 2).is_some()
+    }
+
     /// Keeps a link with a short heartbeat to each of `relays`, so that its failure is known in time.
-    fn watch_relays(&mut self, now: Instant, relays: &[Name]) {
-        for name in relays.iter().filter(|&name| *name != self.shared.name).cloned().collect::<Vec<_>>() {
-            self.connect_to_relay(now, &name);
+    fn watch_relays(&mut self, now: Instant, relays: &BTreeSet<Name>) {
+        for name in relays {
+            if *name != self.shared.name {
+                self.connect_to_relay(now, name);
+            }
         }
         // Relays that have dialed each other at once have a second link, which would otherwise outlast the failure.
+        self.watch_links(now, |name, _| relays.contains(name));
+    }
+
+    fn watch_links(&mut self, now: Instant, is_selected: impl Fn(&Name, &LinkState) -> bool) {
         for &id in &self.infrastructure_links {
-            if self.links.get(id).is_some_and(|link| link.peer().role == Role::Relay) {
+            let peer = self.links.get(id).map(Link::peer).filter(|peer| peer.role == Role::Relay);
+            if peer.is_some_and(|peer| is_selected(&peer.name, &self.link_states[id])) {
                 self.link_states[id].watched_at = now;
                 self.links.set_heartbeat_interval(id, SERVER_HEARTBEAT, false);
             }

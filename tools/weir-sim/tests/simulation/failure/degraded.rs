@@ -393,11 +393,9 @@ fn a_relay_among_three_that_reaches_no_other_relay_resets_within_a_lease_of_5_se
     assert_reset_beside_isolated_relay(create_strict_topology)
 }
 
-/// An expected failure: the bug late-shortage.
 #[test]
-#[should_panic(expected = "seed 0: not reset")]
-fn a_relay_among_three_that_reaches_no_other_relay_resets_within_5_seconds() {
-    assert_reset_beside_isolated_relay(create_topology).unwrap();
+fn a_relay_among_three_that_reaches_no_other_relay_resets_within_5_seconds() -> TestResult {
+    assert_reset_beside_isolated_relay(create_topology)
 }
 
 /// The relay still answers both ends.

@@ -241,18 +241,23 @@ fn get_first_handle(simulation: &Simulation) -> StreamHandle {
     simulation.list_stream_handles()[0]
 }
 
-/// Fails all relays but two, and asserts that both ends are reset within `timeout`.
-fn assert_reset_among_two_relays(relay_count: usize, create_fault: CreateFault, timeout: Duration) -> TestResult {
+/// Fails all relays but two, and asserts that both ends are reset within 5 s.
+fn assert_reset_among_two_relays(relay_count: usize, create_fault: CreateFault) -> TestResult {
     for seed in 0..4 {
         let (mut simulation, client) = start_workload(create_topology(relay_count), create_access_link(), seed)?;
         let [entry, _, last, connector] = simulation.get_path(get_first_handle(&simulation)).unwrap();
         let mut relays = simulation.topology().select_hosts(Role::Relay);
         relays.retain(|relay| ![entry, last].contains(relay));
         inject_faults(&mut simulation, &relays, create_fault)?;
-        simulation.run_for(timeout)?;
+        simulation.run_for(seconds(5))?;
         for host in [client, connector] {
             let outcomes = list_outcomes(&simulation, host);
-            assert_eq!(outcomes, create_resets(Reason::TooFewRelays), "not reset: {relay_count} relays, seed {seed}");
+            assert_eq!(
+                outcomes,
+                create_resets(Reason::TooFewRelays),
+                "{relay_count} relays, seed {seed}, {:?} at {host:?}",
+                create_fault(relays[0])
+            );
         }
     }
     Ok(())
@@ -260,21 +265,27 @@ fn assert_reset_among_two_relays(relay_count: usize, create_fault: CreateFault, 
 
 #[test]
 fn both_ends_are_reset_within_5_seconds_when_several_relays_fail_and_leave_two() -> TestResult {
-    for relay_count in [4, 5, 6, 8, 12] {
-        for create_fault in [Fault::Crash, cut, Fault::Pause].into_iter().take(if relay_count <= 5 { 3 } else { 1 }) {
-            assert_reset_among_two_relays(relay_count, create_fault, seconds(5))?;
+    for relay_count in [4, 5, 6, 7, 8, 12, 30] {
+        for create_fault in [Fault::Crash, cut, Fault::Pause] {
+            assert_reset_among_two_relays(relay_count, create_fault)?;
         }
     }
     Ok(())
 }
 
-/// The bound of the bug late-shortage.
 #[test]
-fn both_ends_are_reset_within_6_seconds_when_up_to_six_relays_go_silent_and_leave_two() -> TestResult {
-    for (relay_count, create_fault) in
-        [6, 7, 8].into_iter().flat_map(|it| [(it, cut as CreateFault), (it, Fault::Pause)])
-    {
-        assert_reset_among_two_relays(relay_count, create_fault, seconds(6))?;
+fn a_connector_that_is_killed_as_two_of_its_relays_fail_resets_its_streams_within_5_seconds() -> TestResult {
+    for (seed, create_fault) in (0..8).flat_map(|seed| [Fault::Pause, cut, Fault::Crash].map(|it| (seed, it))) {
+        let (mut simulation, client) =
+            start_workload(create_topology(12 + 6 * (seed as usize % 3)), create_access_link(), seed)?;
+        let [entry, .., connector] = simulation.get_path(get_first_handle(&simulation)).unwrap();
+        let mut relays = simulation.topology().select_hosts(Role::Relay);
+        relays.retain(|&relay| relay != entry && !simulation.find_connections(relay, connector).is_empty());
+        inject_faults(&mut simulation, &relays[..2], create_fault)?;
+        simulation.inject_fault(Fault::Crash(connector))?;
+        simulation.run_for(seconds(5))?;
+        let case = format!("seed {seed}, {:?}", create_fault(relays[0]));
+        assert_eq!(list_outcomes(&simulation, client), create_resets(Reason::ConnectorClosed), "{case}");
     }
     Ok(())
 }
@@ -495,15 +506,4 @@ fn a_revoked_connector_resets_its_services_within_5_seconds() -> TestResult {
     simulation.run_for(seconds(5))?;
     assert_eq!(list_outcomes(&simulation, connector), create_resets(Reason::Refused(AdmissionError::Revoked)));
     Ok(())
-}
-
-mod known_issues {
-    use super::*;
-
-    /// late-shortage.
-    #[test]
-    #[should_panic(expected = "not reset: 12 relays, seed 0")]
-    fn both_ends_are_reset_within_5_seconds_when_ten_relays_hang_and_leave_two() {
-        assert_reset_among_two_relays(12, Fault::Pause, seconds(5)).unwrap();
-    }
 }

@@ -272,10 +272,9 @@ fn a_connector_that_dies_just_after_its_relay_resets_streams_within_a_lease_of_5
     }
 }
 
-/// An expected failure on one seed: the bug late-shortage.
 #[test]
-fn a_connector_that_crashes_just_after_its_relay_resets_streams_late_on_one_seed() {
-    assert_eq!(list_late_connector_resets(create_topology, Fault::Crash), [2]);
+fn a_connector_that_crashes_just_after_its_relay_resets_streams_within_5_seconds() {
+    assert_eq!(list_late_connector_resets(create_topology, Fault::Crash), [0; 0]);
 }
 
 #[test]
