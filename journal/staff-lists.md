@@ -44,3 +44,7 @@ exports, a disabled account kept its access and another got a token.
 A model tester ran 41 spellings of an inactive row, and 32 kept their access. See [staff-list-signs](bugs/staff-list-signs.md).
 The first rules knew a status only by a whole title or a whole value. A part of a title, or `Active` beside an unknown value,
 now refuses the file. Honoring those was rejected, for the same reason as `MFA status`.
+
+A model tester then got suspended people admitted with `Locked`, `Sign-in allowed`, a remark in free text, and statuses in other
+languages. Such words now refuse the file too. Refusing every column of true and false was rejected: exports have many, such as
+`Is manager`.

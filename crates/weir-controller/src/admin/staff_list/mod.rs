@@ -5,6 +5,7 @@
 
 mod schema;
 mod status;
+mod status_words;
 mod table;
 #[cfg(test)]
 mod tests;

@@ -6,67 +6,9 @@ use std::str::FromStr;
 
 use super::{
     schema::{ColumnOptions, Schema, select_columns},
+    status_words::*,
     table::{Row, normalize_text, normalize_value},
 };
-
-/// Words that may precede a title, as in `accountEnabled` or `Employment Status`.
-const QUALIFIERS: [&str; 13] = [
-    "is",
-    "has",
-    "account",
-    "user",
-    "signin",
-    "login",
-    "employee",
-    "employment",
-    "worker",
-    "staff",
-    "technician",
-    "currently",
-    "current",
-];
-/// Each is a status, and the title of a column in which `true` means active.
-const ACTIVE_WORDS: [&str; 3] = ["active", "enabled", "employed"];
-/// Each is a status, and the title of a column in which `true` means inactive.
-const INACTIVE_WORDS: [&str; 18] = [
-    "inactive",
-    "disabled",
-    "suspended",
-    "deactivated",
-    "deprovisioned",
-    "terminated",
-    "blocked",
-    "blockcredential",
-    "archived",
-    "deleted",
-    "left",
-    "leaver",
-    "resigned",
-    "retired",
-    "offboarded",
-    "revoked",
-    "disable",
-    "nsaccountlock",
-];
-/// Further statuses of a person who still works for the company.
-const OTHER_ACTIVE_STATUSES: [&str; 5] = ["fulltime", "parttime", "recovery", "passwordreset", "passwordexpired"];
-/// Parts of the titles of columns that may hold a status in a form that is not known.
-const UNKNOWN_STATUS_TITLES: [&str; 12] = [
-    "status",
-    "accountcontrol",
-    "accountexpir",
-    "termination",
-    "deletion",
-    "enddate",
-    "exitdate",
-    "leavedate",
-    "leaving",
-    "termdate",
-    "separation",
-    "lastday",
-];
-const TRUE_WORDS: [&str; 4] = ["true", "yes", "y", "1"];
-const FALSE_WORDS: [&str; 4] = ["false", "no", "n", "0"];
 
 /// The argument of `--active-if`.
 #[derive(Debug, Clone)]
@@ -188,23 +130,36 @@ fn find_format(title: &str) -> Option<Format> {
 
 /// Refuses a column whose title or values suggest a status, unless all of its values are active.
 ///
-/// Exports have flags such as `DirSyncEnabled` beside their status, so a status word within a title counts only without
-/// `has_status_column`.
+/// Exports have flags such as `DirSyncEnabled` and `LockedOut` beside their status, so a status word within a title or a
+/// remark counts only without `has_status_column`.
 fn check_unrelated_column(header: &Row, rows: &[&Row], column: usize, has_status_column: bool) -> Result<(), String> {
     let title = normalize_text(header.get(column));
-    let has_title_part = |parts: &[&str]| parts.iter().any(|part| title.contains(part));
-    let has_status_values = rows.iter().any(|row| ACTIVE_WORDS.contains(&normalize_value(row.get(column)).as_str()));
-    let may_be_status = has_status_values || has_title_part(&UNKNOWN_STATUS_TITLES);
-    let is_inactive_flag = |value: &str, word: &str| match has_title_part(&INACTIVE_WORDS) {
-        // `Date left` has dates, and `Days left` has numbers.
-        true => TRUE_WORDS.contains(&word) || (!FALSE_WORDS.contains(&word) && value.parse::<f64>().is_err()),
-        false => has_title_part(&ACTIVE_WORDS) && FALSE_WORDS.contains(&word),
+    let has_title_part = |parts: &[&[&str]]| parts.concat().iter().any(|part| title.contains(part));
+    let is_active_word = |word: &str| ACTIVE_WORDS.contains(&word) || FOREIGN_ACTIVE_WORDS.contains(&word);
+    let has_status_values = rows.iter().any(|row| is_active_word(&normalize_value(row.get(column))));
+    let may_be_status = has_status_values || has_title_part(&[&UNKNOWN_STATUS_TITLES]);
+    let is_inactive_title = has_title_part(&[&INACTIVE_WORDS, &FOREIGN_INACTIVE_WORDS, &LOCKOUT_TITLES]);
+    let is_active_title = has_title_part(&[&ACTIVE_WORDS, &FOREIGN_ACTIVE_WORDS, &SIGN_IN_TITLES]);
+    let is_inactive_flag = |value: &str, word: &str| {
+        let is_false = FALSE_WORDS.contains(&word) || FOREIGN_FALSE_WORDS.contains(&word);
+        match is_inactive_title {
+            // `Date left` has dates, and `Days left` has numbers.
+            true => TRUE_WORDS.contains(&word) || (!is_false && value.parse::<f64>().is_err()),
+            false => is_active_title && is_false,
+        }
+    };
+    let is_inactive_remark = |value: &str| {
+        let mut words = value.split_whitespace().map(normalize_value);
+        words.any(|word| REMARK_WORDS.contains(&word.as_str()) || FOREIGN_INACTIVE_WORDS.contains(&word.as_str()))
     };
     let may_be_inactive = |row: &&&Row| {
         let (value, word) = (row.get(column), normalize_value(row.get(column)));
         match parse_status(&word) {
             Some(is_active) => !is_active,
-            None => !word.is_empty() && (may_be_status || (!has_status_column && is_inactive_flag(value, &word))),
+            None if word.is_empty() || is_active_word(&word) => false,
+            None => {
+                may_be_status || (!has_status_column && (is_inactive_flag(value, &word) || is_inactive_remark(value)))
+            }
         }
     };
     let Some(row) = rows.iter().find(may_be_inactive) else { return Ok(()) };

@@ -198,6 +198,13 @@ fn unknown_status_needs_an_option() {
         ("AD enabled", "True", "False", "line 1: column 3"),
         ("State", "Active", "Locked", "line 1: column 3"),
         ("Employment", "Active", "Terminated - voluntary", "line 1: column 3"),
+        ("Locked", "false", "true", "line 1: column 3"),
+        ("Sign-in allowed", "Yes", "No", "line 1: column 3"),
+        ("Notes", "", "Suspended pending review", "line 1: column 3"),
+        ("Aktiviert", "WAHR", "FALSCH", "line 1: column 3"),
+        ("Gesperrt", "nein", "ja", "line 1: column 3"),
+        ("Estado", "Activo", "De baja", "line 1: column 3"),
+        ("Compte", "", "Désactivé", "line 1: column 3"),
     ] {
         let text = format!("user,groups,{title}\nada,field,{active}\nbo,field,{inactive}\n");
         assert_refused(&[], &[(&text, expected)]);
