@@ -14,7 +14,7 @@ use serde::{
 };
 
 use crate::{
-    Connector, Credential, Destination, Fingerprint, GroupId, Head, IdentityOverride, KeyChain, Name, NodeKeys, Relay,
+    Connector, Credential, Fingerprint, GroupId, Head, HostEntry, IdentityOverride, KeyChain, Name, NodeKeys, Relay,
     Scope, SealedEnrollment, Signature, Signed, keys::compute_hash,
 };
 
@@ -150,7 +150,7 @@ struct Service {
     site: Name,
     port: u16,
     allowed_groups: Vec<GroupId>,
-    hosts: Vec<Destination>,
+    hosts: Vec<HostEntry>,
 }
 
 impl From<Service> for crate::Service {

@@ -1,33 +1,101 @@
 //! What a destination means in one version of the directory. The client and the connector must agree on it.
+//!
+//! Of the entries that match a host and have the port, the most specific one wins: a name before the longest suffix,
+//! and the longest prefix among subnets. The controller refuses two entries with the same pattern and a common port.
 
-use std::collections::BTreeMap;
+use std::{collections::HashMap, fmt};
 
-use crate::{DOMAIN_SUFFIX, Destination, Directory, Name};
+use crate::{
+    DOMAIN_SUFFIX, Destination, Directory, HostEntry, HostPattern, Name, PortRange, Protocol, Service,
+    format_port_ranges,
+};
 
 /// SSH, Telnet, SMB, RTSP, RDP and VNC. Their connections are users' sessions, and no pool reuses them for later requests.
 const SESSION_PORTS: [u16; 6] = [22, 23, 445, 554, 3389, 5900];
+/// What ssh and an `http://` URL pass on when their user has named no port.
+const IMPLICIT_PORTS: [u16; 2] = [22, 80];
+/// A lower port is assigned to a protocol, so a request for another one means another protocol.
+const FIRST_USER_PORT: u16 = 1024;
 
-pub(crate) type HostIndex = BTreeMap<String, Vec<(Name, Destination)>>;
+/// For each pattern, the services that list it, each with the ports of that entry.
+pub(crate) type HostIndex = HashMap<HostPattern, Vec<(Name, Vec<PortRange>)>>;
 
-impl Destination {
-    /// Whether a directory can give the destination to another service. `NAME.weir` always means `NAME`.
-    pub fn may_move(&self) -> bool {
-        !self.host().ends_with(DOMAIN_SUFFIX)
+/// The destination's host exists, but its port selects no service.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub struct PortError {
+    destination: Destination,
+    /// Not empty.
+    ports: Vec<PortRange>,
+}
+
+impl fmt::Display for PortError {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (host, mut example) = (self.destination.host(), self.destination.clone());
+        (example.port, example.protocol) = (Some(self.ports[0].first), self.ports[0].protocol);
+        match self.ports[..] {
+            [port] if port.first == port.last => {
+                write!(formatter, "{host} has a service only on port {port}; use {example}")
+            }
+            _ => {
+                let ports = format_port_ranges(&self.ports);
+                write!(formatter, "{host} has services on the ports {ports}; name one, as in {example}")
+            }
+        }
     }
 }
 
 impl Directory {
-    /// Returns the services that list `host`, each with its entry. The first call builds an index, because a connector
-    /// checks every stream against each new directory.
-    pub(crate) fn get_host_entries(&self, host: &str) -> &[(Name, Destination)] {
+    /// Iterates over the entries of each listed pattern that matches `host`, from the most specific one. The first call
+    /// builds an index, because a connector checks every stream against each new directory.
+    fn match_patterns(&self, host: &str) -> impl Iterator<Item = &[(Name, Vec<PortRange>)]> {
         let index = self.host_index.get_or_init(|| {
             let mut index = HostIndex::new();
-            for (service, entry) in self.list_hosts() {
-                index.entry(entry.host().into()).or_default().push((service.clone(), entry.clone()));
+            for (name, service) in self.contents.services.iter() {
+                for entry in &service.hosts {
+                    index
+                        .entry(entry.pattern.clone())
+                        .or_default()
+                        .push((name.clone(), service.list_entry_ports(entry)));
+                }
             }
             index
         });
-        index.get(host).map_or(&[], Vec::as_slice)
+        HostPattern::list_matching(host).filter_map(|pattern| index.get(&pattern).map(Vec::as_slice))
+    }
+
+    /// Iterates over the services whose `hosts` match `host`, each with the ports of that entry, from the most specific
+    /// one. `host` is in the form of [`Destination::host`].
+    pub fn match_host(&self, host: &str) -> impl Iterator<Item = &(Name, Vec<PortRange>)> {
+        self.match_patterns(host).flatten()
+    }
+
+    /// Returns the service whose `hosts` match `destination`. Without a port, only one service may have the most
+    /// specific pattern, and no service may have that name. `None` leaves `destination` to the service of that name,
+    /// which accepts its port or does not exist.
+    pub fn find_host(&self, destination: &Destination) -> Result<Option<&Name>, PortError> {
+        let (host, protocol) = (destination.host(), destination.protocol);
+        let name = host.strip_suffix(DOMAIN_SUFFIX).unwrap_or(host);
+        let named = self.contents.services.get(name).filter(|_| destination.get_address().is_none());
+        let selected = match destination.port {
+            Some(port) => self.match_host(host).find(|(_, ports)| ports.iter().any(|it| it.contains(protocol, port))),
+            None if named.is_some() => None,
+            None => self.match_patterns(host).next().and_then(|entries| {
+                let has_protocol = |(_, ports): &&(_, Vec<PortRange>)| ports.iter().any(|it| it.protocol == protocol);
+                let mut entries = entries.iter().filter(has_protocol);
+                entries.next().filter(|(first, _)| entries.all(|(service, _)| service == first))
+            }),
+        };
+        if selected.is_some() || named.is_some_and(|service| accepts_port(service, protocol, destination.port)) {
+            return Ok(selected.map(|(service, _)| service));
+        }
+        let listed_ports: Vec<_> = self.match_host(host).flat_map(|(_, ports)| ports).copied().collect();
+        let own_ports = named.into_iter().flat_map(Service::list_ports).filter(|it| !listed_ports.contains(it));
+        let ports: Vec<_> = own_ports.chain(listed_ports.clone()).collect();
+        if ports.is_empty() { Ok(None) } else { Err(PortError { destination: destination.clone(), ports }) }
+    }
+
+    pub fn list_hosts(&self) -> impl Iterator<Item = (&Name, &HostEntry)> {
+        self.contents.services.iter().flat_map(|(name, service)| service.hosts.iter().map(move |host| (name, host)))
     }
 
     /// Returns the name of the service that `destination` means, which need not exist.
@@ -36,9 +104,12 @@ impl Directory {
     }
 
     /// Whether `destination` still leads to `service`. A host without a port does so although another service has come
-    /// to share it.
+    /// to share its pattern.
     pub fn is_destination_of(&self, destination: &Destination, service: &Name) -> bool {
-        let lists_host = || self.get_host_entries(destination.host()).iter().any(|(name, _)| name == service);
+        let lists_host = || {
+            let mut entries = self.match_patterns(destination.host()).next().into_iter().flatten();
+            entries.any(|(name, _)| name == service)
+        };
         self.resolve_destination(destination)
             .map_or_else(|| destination.port.is_none() && lists_host(), |it| it == *service)
     }
@@ -47,9 +118,114 @@ impl Directory {
     /// now means something else. A change of the service's own port does not count.
     pub fn is_stream_outdated(&self, destination: &Destination, service: &Name) -> bool {
         let Some(entry) = self.contents.services.get(service.as_str()) else { return true };
-        let has_session_port = destination.port.iter().chain([&entry.port]).any(|port| SESSION_PORTS.contains(port));
+        let mut ports = destination.port.into_iter().chain(entry.ports.is_empty().then_some(entry.port));
+        // An address does not move, so its removal withdraws the access.
+        let is_session = destination.get_address().is_none() && ports.any(|port| SESSION_PORTS.contains(&port));
         let is_own_name = destination.to_service_name().as_ref() == Some(service)
             && !matches!(self.find_host(destination), Ok(Some(_)));
-        !(entry.keep_streams.unwrap_or(has_session_port) || is_own_name || self.is_destination_of(destination, service))
+        !(entry.keep_streams.unwrap_or(is_session) || is_own_name || self.is_destination_of(destination, service))
+    }
+}
+
+/// Whether a program that asks for `port` under the name of `service` means that service. 0 is no port.
+fn accepts_port(service: &Service, protocol: Protocol, port: Option<u16>) -> bool {
+    let Some(port) = port.filter(|&port| port != 0) else { return service.get_default_port(protocol).is_some() };
+    let is_implicit = IMPLICIT_PORTS.contains(&port) && service.ports.is_empty() && service.port >= FIRST_USER_PORT;
+    service.has_port(protocol, port)
+        || (protocol == Protocol::Tcp && (is_implicit || service.hosts.iter().any(|host| host.port == Some(port))))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A service with the port 1 has the ports 1-1000 and 53/udp.
+    fn create_directory(services: &[(&str, u16, &[&str])]) -> Directory {
+        let mut contents = crate::Contents::default();
+        for &(name, port, hosts) in services {
+            let hosts = hosts.iter().map(|host| host.parse().unwrap()).collect();
+            let ports = ["1-1000", "53/udp"].iter().filter(|_| port == 1).map(|it| it.parse().unwrap()).collect();
+            let service = Service { hosts, ports, ..Service::new("york".parse().unwrap(), port, Vec::new()) };
+            contents.services.insert(name.parse().unwrap(), service);
+        }
+        crate::Authority::new([1; 32].into(), Vec::new()).sign_directory(contents, 1, 0, 0)
+    }
+
+    #[test]
+    fn name_without_a_port_means_the_service_of_that_name() {
+        let directory = create_directory(&[("git", 443, &[]), ("git-ssh", 22, &["git:22", "code:22"])]);
+        for (text, expected) in
+            [("git", None), ("git:443", None), ("git:22", Some("git-ssh")), ("code", Some("git-ssh"))]
+        {
+            assert_eq!(directory.find_host(&text.parse().unwrap()).unwrap().map(Name::as_str), expected, "{text}");
+        }
+        assert_eq!(
+            format_port_ranges(&directory.find_host(&"git:81".parse().unwrap()).unwrap_err().ports),
+            "[443, 22]"
+        );
+    }
+
+    #[test]
+    fn service_name_accepts_only_the_ports_of_its_service() {
+        let directory = create_directory(&[("ftp", 21, &[]), ("web", 80, &[]), ("app", 8443, &["app.example:443"])]);
+        for (name, expected) in [("ftp", &[0, 21][..]), ("web", &[0, 80]), ("app", &[0, 22, 80, 443, 8443])] {
+            for host in [name.into(), format!("{name}{DOMAIN_SUFFIX}")] {
+                let resolve = |port| directory.resolve_destination(&Destination::new(&host, port).unwrap());
+                let accepted: Vec<_> = (0..=u16::MAX).filter(|&port| resolve(Some(port)).is_some()).collect();
+                assert_eq!((&accepted[..], resolve(None).unwrap().as_str()), (expected, name), "{host}");
+            }
+        }
+        let error = directory.find_host(&"ftp.weir:50000".parse().unwrap()).unwrap_err();
+        assert_eq!(error.to_string(), "ftp.weir has a service only on port 21; use ftp.weir:21");
+    }
+
+    #[test]
+    fn stream_is_outdated_if_its_host_has_left_a_service_that_does_not_keep_streams() {
+        let directory = create_directory(&[("web", 81, &["kept:80"]), ("shell", 22, &[]), ("new", 80, &["web:80"])]);
+        for (destination, service, expected) in [
+            ("kept:80", "web", false),
+            ("web.weir:8080", "web", false),
+            ("web:8080", "web", false),
+            ("web:80", "web", true),
+            ("removed:80", "web", true),
+            ("removed:22", "web", false),
+            ("removed:2222", "shell", false),
+        ] {
+            let is_outdated = directory.is_stream_outdated(&destination.parse().unwrap(), &service.parse().unwrap());
+            assert_eq!(is_outdated, expected, "{destination}");
+        }
+    }
+
+    #[test]
+    fn most_specific_entry_with_the_port_wins() {
+        let directory = create_directory(&[
+            ("all", 1, &["*.example", "10.0.0.0/8", "fd00::/8"]),
+            ("plant", 502, &["*.plant.example", "10.1.0.0/16"]),
+            ("payroll", 443, &["pay.plant.example", "10.1.0.7"]),
+            ("payroll-ssh", 22, &["pay.plant.example"]),
+        ]);
+        for (expected, destinations) in [
+            (Some("payroll"), &["pay.plant.example:443", "10.1.0.7", "[::ffff:10.1.0.7]:443"][..]),
+            (Some("plant"), &["pay.plant.example:502", "a.b.plant.example", "10.1.0.7:502", "10.1.255.255"]),
+            (Some("all"), &["plant.example:502", "pay.plant.example:80", "10.2.0.0:502", "[fd00::1]:53/udp"]),
+            (None, &["pay.plant.example", "a.example:1001", "a.example:54/udp", "11.0.0.0:80", "plant.weir:502/udp"]),
+        ] {
+            for text in destinations {
+                let destination = text.parse().unwrap();
+                assert_eq!(directory.resolve_destination(&destination).as_ref().map(Name::as_str), expected, "{text}");
+                let is_wide = directory.is_destination_of(&destination, &"all".parse().unwrap());
+                assert_eq!(is_wide, expected == Some("all"), "{text}");
+            }
+        }
+        for text in ["example:80", "notexample:80"] {
+            assert_eq!(directory.find_host(&text.parse().unwrap()), Ok(None), "{text}");
+        }
+    }
+
+    #[test]
+    fn session_ends_when_its_address_leaves_the_service() {
+        let directory = create_directory(&[("shell", 22, &["10.1.0.0/16"])]);
+        let is_outdated = |text: &str| directory.is_stream_outdated(&text.parse().unwrap(), &"shell".parse().unwrap());
+        assert_eq!(["10.1.0.1:22", "10.2.0.1:22"].map(is_outdated), [false, true]);
     }
 }

@@ -1,30 +1,118 @@
 //! A service's entry in the directory, and what a connector knows about it.
 
-use std::time::Duration;
+use std::{fmt, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Destination, GroupId, Name};
+use crate::{Destination, GroupId, HostEntry, HostPattern, Name, PortRange, Protocol};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Service {
     pub site: Name,
-    /// The port that applications are told to use. The target's address is in the connector's configuration.
+    /// The port that applications are told to use, and that a target's port replaces.
     pub port: u16,
     /// Members of any of these groups may connect. Nobody else may.
     pub allowed_groups: Vec<GroupId>,
-    /// The service's real names, each with a port.
-    pub hosts: Vec<Destination>,
+    /// The service's real names and addresses.
+    pub hosts: Vec<HostEntry>,
     /// Replaces the network's value for the service's streams.
     pub roaming_timeout: Option<Duration>,
     /// Whether open streams outlast the move of the host that they were opened by. `None` leaves that to the port.
     pub keep_streams: Option<bool>,
+    /// All ports, starting with `port`. It is empty if the only one is the TCP port `port`.
+    pub ports: Vec<PortRange>,
+    /// What a connector dials unless its file has a target. Without either, it dials the host that was asked for.
+    pub target: Option<TargetAddress>,
+}
+
+/// A host name, an IPv4 address, or an IPv6 address without brackets.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TargetAddress {
+    pub host: String,
+    pub port: Option<u16>,
+}
+
+impl fmt::Display for TargetAddress {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.host.contains(':') {
+            true => write!(formatter, "[{}]", self.host)?,
+            false => formatter.write_str(&self.host)?,
+        }
+        self.port.map_or(Ok(()), |port| write!(formatter, ":{port}"))
+    }
 }
 
 impl Service {
     /// Creates a service that has no optional field.
     pub fn new(site: Name, port: u16, allowed_groups: Vec<GroupId>) -> Self {
-        Self { site, port, allowed_groups, hosts: Vec::new(), roaming_timeout: None, keep_streams: None }
+        let (hosts, ports, roaming_timeout, keep_streams, target) = Default::default();
+        Self { site, port, allowed_groups, hosts, roaming_timeout, keep_streams, ports, target }
+    }
+
+    pub fn list_ports(&self) -> impl Iterator<Item = PortRange> {
+        let only_port = self.ports.is_empty().then_some(PortRange::from_port(Protocol::Tcp, self.port));
+        self.ports.iter().copied().chain(only_port)
+    }
+
+    /// Returns the ports on which `entry` leads to this service.
+    pub fn list_entry_ports(&self, entry: &HostEntry) -> Vec<PortRange> {
+        entry.port.map_or_else(|| self.list_ports().collect(), |port| vec![PortRange::from_port(Protocol::Tcp, port)])
+    }
+
+    pub fn has_port(&self, protocol: Protocol, port: u16) -> bool {
+        self.list_ports().any(|range| range.contains(protocol, port))
+    }
+
+    pub fn get_default_port(&self, protocol: Protocol) -> Option<u16> {
+        self.list_ports().find(|range| range.protocol == protocol).map(|range| range.first)
+    }
+
+    /// Whether `NAME.weir` can lead to a TCP port. It cannot if the service has only wildcards and subnets, and no target.
+    pub fn has_default_host(&self) -> bool {
+        let has_host = self.target.is_some() || self.hosts.is_empty() || self.find_default_entry().is_some();
+        has_host && self.get_default_port(Protocol::Tcp).is_some()
+    }
+
+    /// Whether all of its streams go to one host, even if a connector's file has no target for it.
+    pub fn has_single_host(&self) -> bool {
+        let is_single =
+            |entry: &HostEntry| entry.pattern == self.hosts[0].pattern && entry.pattern.get_single_host().is_some();
+        self.target.is_some() || self.hosts.iter().all(is_single)
+    }
+
+    fn find_default_entry(&self) -> Option<&HostEntry> {
+        self.hosts.iter().find(|entry| entry.pattern.get_single_host().is_some())
+    }
+
+    /// Returns the host and port that a connector dials for `destination`, which must lead to this service. `target` is
+    /// the one in effect. `None` means that there is nothing to dial.
+    pub fn select_address(
+        &self,
+        target: Option<&TargetAddress>,
+        destination: Option<&Destination>,
+    ) -> Option<TargetAddress> {
+        let protocol = destination.map_or(Protocol::Tcp, |it| it.protocol);
+        let requested_port = destination.and_then(|it| it.port).filter(|&port| port != 0);
+        let has_entry_port = |entry: &HostEntry| {
+            let is_match =
+                |it: &PortRange| it.protocol == protocol && it.contains(protocol, requested_port.unwrap_or(it.first));
+            self.list_entry_ports(entry).iter().any(is_match)
+        };
+        let find_entry = |pattern| self.hosts.iter().find(|entry| entry.pattern == pattern && has_entry_port(entry));
+        let matched = destination.and_then(|it| HostPattern::list_matching(it.host()).find_map(find_entry));
+        let own_port = requested_port.filter(|&port| self.has_port(protocol, port));
+        if let Some(target) = target {
+            let port = own_port.or(self.get_default_port(protocol)).unwrap_or(self.port);
+            let port = target.port.filter(|_| port == self.port).unwrap_or(port);
+            return Some(TargetAddress { host: target.host.clone(), port: Some(port) });
+        }
+        // Under the service's own name, a port selects among its single hosts.
+        let is_selected = |entry: &&HostEntry| entry.pattern.get_single_host().is_some() && has_entry_port(entry);
+        let entry = matched.or_else(|| self.hosts.iter().find(is_selected)).or_else(|| self.find_default_entry())?;
+        let host = if matched.is_some() { destination?.host().into() } else { entry.pattern.get_single_host()? };
+        let port = entry.port.filter(|_| protocol == Protocol::Tcp);
+        let port = if entry.port.is_some() { port } else { own_port.or(self.get_default_port(protocol)) };
+        Some(TargetAddress { host, port: Some(port?) })
     }
 }
 
@@ -35,6 +123,36 @@ pub enum ServiceHealth {
     Unknown,
     Healthy,
     Down,
-    /// The topology has the service, and the connector's file has no target for it.
+    /// The topology has the service, and the connector has neither a target nor `allowed_networks` for it.
     NotConfigured,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn connector_dials_the_target_or_the_requested_host() {
+        let service = Service {
+            ports: ["21", "50000-50099", "69/udp"].map(|it| it.parse().unwrap()).into(),
+            hosts: ["*.corp", "ftp.corp", "old.example:2121", "10.0.0.0/8"].map(|it| it.parse().unwrap()).into(),
+            ..Service::new("york".parse().unwrap(), 21, Vec::new())
+        };
+        let target = TargetAddress { host: "fd00::1".into(), port: Some(8021) };
+        for (destination, expected, expected_with_target) in [
+            ("a.corp:50001", "a.corp:50001", "[fd00::1]:50001"),
+            ("10.9.8.7", "10.9.8.7:21", "[fd00::1]:8021"),
+            ("10.9.8.7/udp", "10.9.8.7:69", "[fd00::1]:69"),
+            ("old.example", "old.example:2121", "[fd00::1]:8021"),
+            ("ftp.weir:2121", "old.example:2121", "[fd00::1]:8021"),
+            ("ftp.weir:50099", "ftp.corp:50099", "[fd00::1]:50099"),
+            ("unlisted.example:23", "ftp.corp:21", "[fd00::1]:8021"),
+        ] {
+            let select =
+                |target| service.select_address(target, Some(&destination.parse().unwrap())).unwrap().to_string();
+            assert_eq!([select(None), select(Some(&target))], [expected, expected_with_target], "{destination}");
+        }
+        let service = Service { hosts: vec!["*.corp".parse().unwrap()], ..service };
+        assert_eq!((service.select_address(None, None), service.has_default_host()), (None, false));
+    }
 }

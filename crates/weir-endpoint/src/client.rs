@@ -296,9 +296,10 @@ impl Client {
         if let LookupError::Port(error) = error {
             tracing::warn!(event = "port_refused", %destination, %error);
         }
-        let host = destination.host();
+        let host = destination.host().replace(':', "-");
         let Some(name) = (1..=host.len()).rev().find_map(|length| host[..length].parse().ok()) else { return };
-        let report = StreamReport::for_refusal(name, error.get_reason());
+        let mut report = StreamReport::for_refusal(name, error.get_reason());
+        report.destination = Some(destination.clone());
         self.handle.send(move |worker| worker.endpoint.context.reporter.publish(&report, None));
     }
 

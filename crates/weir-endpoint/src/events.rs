@@ -95,6 +95,7 @@ impl Reporter {
                     event = report.kind.event_name(),
                     stream_id = %report.stream_id,
                     service = report.service.as_str(),
+                    destination = report.destination.as_ref().map(display),
                     peer = report.peer.as_ref().map(Name::as_str),
                     reason = report.cause.as_ref().map(|cause| cause.reason.code()),
                     detail = report.cause.as_ref().map(display),

@@ -35,7 +35,7 @@ pub use connector::{Connector, ConnectorOptions};
 pub use events::{AUDIT_LOG_TARGET, Event};
 pub use pump::{InputFilter, SocketAdapter, Verdict};
 pub use stream::{Stream, StreamError};
-pub use targets::Target;
+pub use targets::{AllowedNetwork, Target, TargetSettings};
 pub use weir_proto::{
     client::{ClientConfig, ClientSnapshot, PingResult},
     connector::{ConnectorConfig, ServiceLimits},

@@ -87,6 +87,10 @@ impl ProxiedNames {
             return name.filter(|name| self.directory.contents().services.get(name.as_str()).is_some());
         }
         let listed = self.directory.find_host(&destination).ok()?.cloned();
+        if let Some(address) = destination.get_address() {
+            return listed
+                .filter(|name| address.is_ipv4() && self.directory.authorize(&self.groups, name.as_str()).is_ok());
+        }
         listed.or_else(|| {
             name.filter(|name| {
                 is_bare_name_routed(name) && self.directory.authorize(&self.groups, name.as_str()).is_ok()

@@ -101,7 +101,7 @@ fn parse_host_patterns<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Res
     let patterns = Vec::<String>::deserialize(deserializer)?;
     let is_valid = |pattern: &&String| {
         let host = weir_directory::normalize_host(pattern);
-        host.parse::<IpAddr>().is_ok() || Destination::new(&host.replace('*', "a"), None).is_ok()
+        Destination::new(&host.replace('*', "a"), None).is_ok()
     };
     match patterns.iter().find(|pattern| !is_valid(pattern)) {
         Some(pattern) => {

@@ -1,6 +1,6 @@
 //! SOCKS5 (RFC 1928) with username authentication (RFC 1929).
 
-use std::io;
+use std::{io, net::IpAddr};
 
 use tokio::{
     io::{AsyncBufRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader},
@@ -8,6 +8,7 @@ use tokio::{
     time::timeout,
 };
 use weir_directory::{Destination, DestinationError};
+use weir_endpoint::LookupError;
 use weir_proto::wire::Reason;
 
 use crate::{
@@ -48,7 +49,7 @@ impl ReplyCode {
 impl From<Reason> for ReplyCode {
     fn from(reason: Reason) -> Self {
         match reason {
-            Reason::Denied | Reason::Refused(_) => Self::NotAllowed,
+            Reason::Denied | Reason::AddressNotAllowed | Reason::Refused(_) => Self::NotAllowed,
             Reason::SiteOffline | Reason::NetworkUnavailable => Self::NetworkUnreachable,
             Reason::UnknownService => Self::HostUnreachable,
             Reason::ServiceDown | Reason::ServiceNotConfigured => Self::ConnectionRefused,
@@ -76,6 +77,10 @@ pub async fn serve_connection(gateway: Gateway, socket: TcpStream, is_user_allow
             let (initial_data, success_reply) = (reader.buffer().to_vec(), ReplyCode::Succeeded.encode());
             let target = match gateway.client.resolve_stream_service(&destination).await {
                 Ok(service) => Target::new(service, destination, &username),
+                // The application has probably resolved a service's name by itself.
+                Err(LookupError::Refused(Reason::UnknownService)) if destination.get_address().is_some() => {
+                    return close_with_reply(socket, &ReplyCode::AddressTypeNotSupported.encode()).await;
+                }
                 Err(error) => return close_with_reply(socket, &ReplyCode::from(error.get_reason()).encode()).await,
             };
             let tunnel = Tunnel { target, socket, initial_data, success_reply };
@@ -111,8 +116,8 @@ pub async fn negotiate_target(stream: &mut (impl AsyncBufRead + AsyncWrite + Unp
     let [command, _reserved, address_type] = header;
     let destination = match address_type {
         ADDRESS_DOMAIN => Destination::new(&String::from_utf8_lossy(&read_field(stream).await?), None),
-        ADDRESS_IPV4 => stream.read_u32().await.map(|_| Err(DestinationError::IpAddress))?,
-        ADDRESS_IPV6 => stream.read_u128().await.map(|_| Err(DestinationError::IpAddress))?,
+        ADDRESS_IPV4 => Ok(Destination::from_address(IpAddr::V4(stream.read_u32().await?.into()), None)),
+        ADDRESS_IPV6 => Ok(Destination::from_address(IpAddr::V6(stream.read_u128().await?.into()), None)),
         _ => return Ok(Negotiation::Refuse(ReplyCode::AddressTypeNotSupported.encode())),
     };
     let port = stream.read_u16().await?;
@@ -121,12 +126,7 @@ pub async fn negotiate_target(stream: &mut (impl AsyncBufRead + AsyncWrite + Unp
             destination.port = Some(port);
             Negotiation::Connect { destination, username }
         }
-        (COMMAND_CONNECT, Err(DestinationError::IpAddress)) => {
-            Negotiation::Refuse(ReplyCode::AddressTypeNotSupported.encode())
-        }
-        (COMMAND_CONNECT, Err(DestinationError::InvalidName)) => {
-            Negotiation::Refuse(ReplyCode::HostUnreachable.encode())
-        }
+        (COMMAND_CONNECT, Err(DestinationError)) => Negotiation::Refuse(ReplyCode::HostUnreachable.encode()),
         _ => Negotiation::Refuse(ReplyCode::CommandNotSupported.encode()),
     })
 }
@@ -208,12 +208,9 @@ mod tests {
 
     #[test]
     fn unsupported_requests_get_their_reply_codes() {
-        let cases: [(&[u8], u8); 7] = [
+        let cases: [(&[u8], u8); 4] = [
             (b"\x02\0\x03\x01a\0\0", 7),
             (b"\x03\0\x01\0\0\0\0\0\0", 7),
-            (b"\x01\0\x01\x7f\0\0\x01\0\x50", 8),
-            (b"\x01\0\x04\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\x01\0\x50", 8),
-            (b"\x01\0\x03\x03::1\0\x50", 8),
             (b"\x01\0\x09", 8),
             (b"\x01\0\x03\x02\xff\n\0\x50", 4),
         ];

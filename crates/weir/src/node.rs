@@ -76,7 +76,7 @@ pub async fn run_connector(config: Config) -> Result<()> {
                 Ok(settings) => {
                     connector.set_thread_sharing(settings.share_threads);
                     let targets = settings.to_targets();
-                    let service_count = targets.len();
+                    let service_count = targets.services.len();
                     connector.set_targets(targets);
                     tracing::info!(event = "services_reloaded", service_count);
                 }

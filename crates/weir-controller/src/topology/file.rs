@@ -10,9 +10,10 @@ use std::{
 
 use serde::{Deserialize, Deserializer, de::Error};
 use toml::Spanned;
-use weir_directory::{DOMAIN_SUFFIX, Destination, Name};
+use weir_directory::{Name, Service};
 use weir_enrollment::api::Refusal;
 
+use super::services::{HostClaims, ServiceEntry};
 use crate::error::refuse_input;
 
 type Names = Vec<Spanned<Name>>;
@@ -48,18 +49,6 @@ struct SiteEntry {
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-struct ServiceEntry {
-    name: Spanned<Name>,
-    site: Spanned<Name>,
-    port: NonZeroU16,
-    #[serde(default)]
-    hosts: Vec<Spanned<Destination>>,
-    keep_streams: Option<bool>,
-    roaming_timeout: Option<RoamingTimeout>,
-}
-
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
 struct PolicyEntry {
     groups: Names,
     services: Option<Names>,
@@ -68,7 +57,7 @@ struct PolicyEntry {
 
 /// How long an interrupted stream waits for a new path, as the topology file writes it.
 #[derive(Debug, Clone, Copy)]
-pub struct RoamingTimeout(Duration);
+pub struct RoamingTimeout(pub(super) Duration);
 
 impl RoamingTimeout {
     /// Endpoints would raise a shorter value to the minimum of a lease.
@@ -109,12 +98,9 @@ pub(crate) struct Topology<'a> {
 pub(crate) type Declarations = BTreeMap<Name, usize>;
 
 pub(crate) struct ServiceDeclaration {
-    pub site: Name,
-    pub port: u16,
-    pub hosts: Vec<Destination>,
-    pub keep_streams: Option<bool>,
+    /// Its `allowed_groups` is empty, because new groups have no ids yet.
+    pub service: Service,
     pub groups: BTreeSet<Name>,
-    pub roaming_timeout: Option<Duration>,
 }
 
 impl<'a> Topology<'a> {
@@ -171,41 +157,14 @@ impl<'a> Topology<'a> {
                 site_groups.entry(self.resolve_name("site", &self.sites, site)?).or_default().extend(groups.clone());
             }
         }
-        let mut host_offsets = BTreeMap::new();
-        let declare_service = |service: &ServiceEntry| {
-            let (name, site) = (service.name.get_ref(), self.resolve_name("site", &self.sites, &service.site)?);
+        let mut claims = HostClaims::default();
+        let declare_service = |entry: &ServiceEntry| {
+            let (name, site) = (entry.name.get_ref(), self.resolve_name("site", &self.sites, &entry.site)?);
             let groups =
                 service_groups.get(name).into_iter().chain(site_groups.get(&site)).flatten().cloned().collect();
-            let hosts = self.declare_hosts(service, &mut host_offsets)?;
-            let (port, roaming_timeout) = (service.port.get(), service.roaming_timeout.map(|it| it.0));
-            Ok((
-                name.clone(),
-                ServiceDeclaration { site, port, hosts, keep_streams: service.keep_streams, groups, roaming_timeout },
-            ))
+            Ok((name.clone(), ServiceDeclaration { service: entry.to_service(self, &mut claims)?, groups }))
         };
         file.service.iter().map(declare_service).collect()
-    }
-
-    /// A host without a port gets the service's. `offsets` has those that are already declared.
-    fn declare_hosts(
-        &self,
-        service: &ServiceEntry,
-        offsets: &mut BTreeMap<Destination, usize>,
-    ) -> Result<Vec<Destination>, Refusal> {
-        let declare_host = |entry: &Spanned<Destination>| {
-            let (mut host, offset) = (entry.get_ref().clone(), entry.span().start);
-            host.port.get_or_insert(service.port.get());
-            if !is_dialable(&host.to_string()) || host.host().ends_with(DOMAIN_SUFFIX) {
-                let message =
-                    format!("invalid host \"{host}\": expected a DNS name outside {DOMAIN_SUFFIX} and a port");
-                return Err(self.refuse_at(offset, message));
-            }
-            match offsets.insert(host.clone(), offset).map(|first| self.find_line(first)) {
-                Some(line) => Err(self.refuse_at(offset, format!("duplicate host \"{host}\", first on line {line}"))),
-                None => Ok(host),
-            }
-        };
-        service.hosts.iter().map(declare_host).collect()
     }
 
     fn declare_names<'n>(
@@ -247,7 +206,7 @@ impl<'a> Topology<'a> {
         refuse_input(Some(self.find_line(offset)), message)
     }
 
-    fn find_line(&self, offset: usize) -> u64 {
+    pub(super) fn find_line(&self, offset: usize) -> u64 {
         self.text.bytes().take(offset).filter(|byte| *byte == b'\n').count() as u64 + 1
     }
 }
@@ -265,7 +224,7 @@ pub(crate) fn check_addresses(addresses: &[String]) -> Result<(), String> {
     }
 }
 
-fn is_dialable(address: &str) -> bool {
+pub(super) fn is_dialable(address: &str) -> bool {
     let Some((host, port)) = address.rsplit_once(':') else { return false };
     let is_host_name = (1..=253).contains(&host.len())
         && host.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-._".contains(&byte));

@@ -1,13 +1,14 @@
 //! Applies a topology file to the directory and describes the difference.
 
 mod file;
+mod services;
 
 use std::collections::BTreeMap;
 
 use humantime::format_duration;
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
-use weir_directory::{Connector, Contents, GroupId, Name, Relay, Service, Table};
+use weir_directory::{Connector, Contents, GroupId, Name, Relay, Service, Table, format_port_ranges};
 
 pub use file::RoamingTimeout;
 pub(crate) use file::{Topology, check_addresses};
@@ -208,13 +209,9 @@ fn replace_contents(contents: &mut Contents, topology: &Topology<'_>, groups: BT
     contents.connectors.replace_all(connectors);
     contents.regions.replace_all(map_values(&topology.regions, |_, _| ()));
     contents.sites.replace_all(map_values(&topology.sites, |_, _| ()));
-    contents.services.replace_all(map_values(&topology.services, |_, service| Service {
-        site: service.site.clone(),
-        port: service.port,
-        hosts: service.hosts.clone(),
-        keep_streams: service.keep_streams,
-        allowed_groups: service.groups.iter().map(|group| groups[group]).collect(),
-        roaming_timeout: service.roaming_timeout,
+    contents.services.replace_all(map_values(&topology.services, |_, declaration| Service {
+        allowed_groups: declaration.groups.iter().map(|group| groups[group]).collect(),
+        ..declaration.service.clone()
     }));
     contents.set_roaming_timeout(topology.roaming_timeout);
     contents.groups.replace_all(groups);
@@ -259,9 +256,14 @@ pub(crate) fn describe_contents(contents: &Contents) -> BTreeMap<(&'static str, 
     let describe_service = |service: &Service| {
         let groups = join_names(&group_names.get_names(&service.allowed_groups));
         let mut hosts: String = service.hosts.iter().map(|host| format!(", host {host}")).collect();
+        hosts.extend(service.target.as_ref().map(|target| format!(", target {target}")));
         hosts.extend(service.keep_streams.map(|is_kept| format!(", keep_streams {is_kept}")));
         let timeout = service.roaming_timeout.map(|it| format!(", roaming_timeout {}", format_duration(it)));
-        format!("site {}, port {}{hosts}{}, groups [{groups}]", service.site, service.port, timeout.unwrap_or_default())
+        let ports = match service.ports.is_empty() {
+            true => format!("port {}", service.port),
+            false => format!("ports {}", format_port_ranges(&service.ports)),
+        };
+        format!("site {}, {ports}{hosts}{}, groups [{groups}]", service.site, timeout.unwrap_or_default())
     };
     let describe_timeout = |timeout| {
         (("setting", "roaming_timeout".parse().expect("the key is a name")), format_duration(timeout).to_string())

@@ -10,7 +10,7 @@ use prometheus_client::{
     registry::Registry,
 };
 use tokio::{sync::Notify, time::sleep};
-use weir_directory::{AdmissionError, Name, Role, ServiceHealth, SessionSummary, StateDirectory};
+use weir_directory::{AdmissionError, Role, ServiceHealth, SessionSummary, StateDirectory};
 use weir_proto::{
     connector::{ConnectorConfig, ConnectorShared},
     endpoint::ReportKind,
@@ -21,7 +21,7 @@ use weir_transport::Dialer;
 
 use self::{threads::WorkerThreads, worker::ConnectorWorker};
 use crate::{
-    Target,
+    TargetSettings,
     endpoint::{SHUTDOWN_POLL_INTERVAL, create_link_driver, flush_resets},
     metrics::add_endpoint_metrics,
     pump::{PumpContext, RateLimits},
@@ -45,7 +45,7 @@ pub struct ConnectorOptions {
     pub dialer: Dialer,
     /// Its `services` is replaced by the limits in `targets`.
     pub config: ConnectorConfig,
-    pub targets: BTreeMap<Name, Target>,
+    pub targets: TargetSettings,
     /// How long [`Connector::shutdown`] lets open streams finish.
     pub drain_timeout: Duration,
     /// Whether the workers share one thread while that suffices, which saves wakeups.
@@ -77,18 +77,23 @@ impl Connector {
         let (mut state, clock) = (NodeState::load(&state_directory, Role::Connector, &dialer)?, Clock::default());
         let control_plane = ControlPlane::new(&state, dialer.clone());
         let (identity, directory) = (state.identity.borrow().clone(), state.directory.borrow().clone());
-        let (service_count, worker_count) = (initial_targets.len(), config.worker_count.max(1));
+        let (service_count, worker_count) = (initial_targets.services.len(), config.worker_count.max(1));
         tracing::info!(event = "connector_started", name = %identity.name(), service_count, worker_count);
         let receive_buffer_budget = PumpContext::create_receive_buffer_budget(config.buffer_limit);
         let descriptor_limit = weir_transport::platform::get_descriptor_limit().ok().and_then(|it| it.try_into().ok());
         let descriptor_limit = config.descriptor_limit.min(descriptor_limit.unwrap_or(usize::MAX));
         let config = ConnectorConfig { worker_count, descriptor_limit, ..config };
+        let name = identity.name().clone();
         let shared = ConnectorShared::new(clock.now(), identity, directory, config);
-        let directories = state.directory.clone();
-        shared.set_directory_observer(move |directory| publish_directory(&directories, directory));
         let targets = Arc::new(Targets::new(shared.clone()).map_err(StartError::Thread)?);
         let rate_limits = create_rate_limits(&initial_targets);
-        targets.replace(initial_targets);
+        targets.set_settings(initial_targets);
+        shared.get_directory().iter().for_each(|directory| targets.set_directory(&name, directory));
+        let (directories, observing_targets) = (state.directory.clone(), Arc::downgrade(&targets));
+        shared.set_directory_observer(move |directory| {
+            observing_targets.upgrade().iter().for_each(|targets| targets.set_directory(&name, directory));
+            publish_directory(&directories, directory);
+        });
         let create_worker = |index| {
             let node = weir_proto::connector::Connector::new(shared.clone(), index, rand::random());
             let mut context = PumpContext::new(clock.clone(), receive_buffer_budget.clone());
@@ -116,10 +121,10 @@ impl Connector {
     }
 
     /// Open streams keep running, whatever happens to their service's entry.
-    pub fn set_targets(&self, targets: BTreeMap<Name, Target>) {
+    pub fn set_targets(&self, targets: TargetSettings) {
         let rate_limits = create_rate_limits(&targets);
         self.threads.use_workers(|worker| worker.context.rate_limits = rate_limits.clone());
-        self.targets.replace(targets);
+        self.targets.set_settings(targets);
     }
 
     /// Changes [`ConnectorOptions::shares_threads`].
@@ -218,8 +223,8 @@ impl Connector {
     }
 }
 
-fn create_rate_limits(targets: &BTreeMap<Name, Target>) -> RateLimits {
-    RateLimits::new(targets.iter().filter_map(|(name, target)| Some((name.clone(), target.rate_limit?))))
+fn create_rate_limits(targets: &TargetSettings) -> RateLimits {
+    RateLimits::new(targets.services.iter().filter_map(|(name, target)| Some((name.clone(), target.rate_limit?))))
 }
 
 async fn summarize_sessions(shared: Arc<ConnectorShared>) -> Option<Vec<SessionSummary>> {

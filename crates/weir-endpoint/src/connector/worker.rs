@@ -133,11 +133,14 @@ impl SessionSockets {
         let mut has_had_events = false;
         loop {
             match session.poll_stream_event() {
-                Some(StreamEvent::Connect(key, service)) => match targets.create_connect(context.clock.now(), &service)
-                {
-                    Ok(connect) => self.pump.start_connect(key, service, connect, thread_index),
-                    Err(reason) => session.refuse_stream(context.clock.now(), key, reason),
-                },
+                Some(StreamEvent::Connect(key, service)) => {
+                    let now = context.clock.now();
+                    let Some(report) = session.engine().describe_stream(now, key) else { continue };
+                    match targets.create_connect(now, &service, report.destination.as_ref()) {
+                        Ok(connect) => self.pump.start_connect(key, service, connect, thread_index),
+                        Err(reason) => session.refuse_stream(now, key, reason),
+                    }
+                }
                 Some(event) => self.pump.handle_event(context, session.engine(), event),
                 None => match self.pump.take_connect_result() {
                     Some(result) => self.finish_connect(session, context, targets, result),

@@ -1,6 +1,11 @@
 //! Connects to one target, racing its addresses.
 
-use std::{io, net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    io,
+    net::{IpAddr, SocketAddr},
+    sync::Arc,
+    time::Duration,
+};
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
@@ -9,9 +14,10 @@ use tokio::{
     net::TcpStream,
     time::{Instant, sleep, timeout},
 };
+use weir_directory::TargetAddress;
 use weir_transport::{Address, Resolver, local_socket, platform};
 
-use super::{Target, is_refusal};
+use super::{AllowedNetwork, Target, is_refusal};
 use crate::events::Addresses;
 
 /// The connection attempt delay of RFC 8305.
@@ -26,6 +32,8 @@ pub enum ConnectError {
     Shortage(io::Error),
     #[error("this host has no free local port")]
     NoPort,
+    #[error("connector.allowed_networks does not allow the address {0}")]
+    NotAllowed(IpAddr),
     #[error(transparent)]
     Service(io::Error),
 }
@@ -58,32 +66,44 @@ pub struct ServiceSocket {
 
 pub struct TargetDialer {
     pub target: Target,
-    address: Option<Address>,
+    /// `None` allows every address.
+    networks: Option<Arc<[AllowedNetwork]>>,
     resolver: Arc<Resolver>,
     /// The address that answered last is tried first, so that a silent one delays no later stream.
-    preferred_address: Mutex<Option<SocketAddr>>,
+    preferred_address: Mutex<Option<IpAddr>>,
 }
 
 impl TargetDialer {
-    pub fn new(target: Target, resolver: Arc<Resolver>) -> Self {
-        Self { address: Address::parse(&target.address), target, resolver, preferred_address: Mutex::default() }
+    pub fn new(target: Target, networks: Option<Arc<[AllowedNetwork]>>, resolver: Arc<Resolver>) -> Self {
+        Self { target, networks, resolver, preferred_address: Mutex::default() }
     }
 
-    pub async fn connect(&self, purpose: Purpose<'_>) -> Result<ServiceSocket, ConnectError> {
+    pub async fn connect(&self, target: &TargetAddress, purpose: Purpose<'_>) -> Result<ServiceSocket, ConnectError> {
         let connect = async {
-            // A scoped IPv6 address is no URL host.
-            if let Ok(address) = self.target.address.parse() {
-                return connect_to_address(address, purpose).await;
-            }
-            let address = self.address.as_ref().ok_or(io::Error::other("the target is not HOST:PORT"))?;
-            let mut addresses = self.resolver.resolve(address, self.target.connect_timeout).await?;
-            let preferred_address = *self.preferred_address.lock();
-            addresses.sort_by_key(|&address| Some(address) != preferred_address);
-            let socket = race_addresses(addresses, purpose).await?;
-            *self.preferred_address.lock() = Some(socket.address);
+            let socket = race_addresses(self.resolve_target(target).await?, purpose).await?;
+            *self.preferred_address.lock() = Some(socket.address.ip());
             Ok(socket)
         };
         timeout(self.target.connect_timeout, connect).await.map_err(io::Error::from)?
+    }
+
+    /// Returns the allowed addresses of `target`, in the order in which to try them. There is at least one.
+    async fn resolve_target(&self, target: &TargetAddress) -> Result<Vec<SocketAddr>, ConnectError> {
+        let text = target.to_string();
+        // A scoped IPv6 address is no URL host.
+        let mut addresses = match text.parse() {
+            Ok(address) => vec![address],
+            Err(_) => {
+                let address = Address::parse(&text).ok_or(io::Error::other("the target is not HOST:PORT"))?;
+                self.resolver.resolve(&address, self.target.connect_timeout).await?
+            }
+        };
+        let (first_address, preferred_address) = (addresses[0].ip(), *self.preferred_address.lock());
+        if let Some(networks) = &self.networks {
+            addresses.retain(|address| networks.iter().any(|network| network.allows_address(address.ip())));
+        }
+        addresses.sort_by_key(|address| Some(address.ip()) != preferred_address);
+        if addresses.is_empty() { Err(ConnectError::NotAllowed(first_address)) } else { Ok(addresses) }
     }
 }
 

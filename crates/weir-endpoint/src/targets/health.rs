@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use tokio::{runtime::Handle, sync::Semaphore, task::JoinSet, time::sleep};
-use weir_directory::Name;
+use weir_directory::{Name, TargetAddress};
 
 use super::connect::{ConnectError, Purpose, TargetDialer};
 
@@ -27,17 +27,17 @@ pub struct HealthMonitor {
 }
 
 impl HealthMonitor {
-    pub fn start(runtime: &Handle, dialers: &BTreeMap<Name, Arc<TargetDialer>>) -> Self {
+    pub fn start(runtime: &Handle, probes: impl Iterator<Item = (Name, Arc<TargetDialer>, TargetAddress)>) -> Self {
         let (results, permits) =
             (Arc::<Mutex<BTreeMap<_, _>>>::default(), Arc::new(Semaphore::new(get_max_probe_count())));
         let mut tasks = JoinSet::new();
-        for (service, dialer) in dialers.clone() {
+        for (service, dialer, address) in probes {
             let (results, permits) = (results.clone(), permits.clone());
             let probe_forever = async move {
                 loop {
                     let permit = permits.acquire().await;
                     let interval = sleep(dialer.target.health_check_interval.unwrap_or(DEFAULT_INTERVAL));
-                    match dialer.connect(Purpose::Probe).await.map(drop) {
+                    match dialer.connect(&address, Purpose::Probe).await.map(drop) {
                         Err(ConnectError::Shortage(_) | ConnectError::NoPort) => {}
                         result => drop(results.lock().insert(service.clone(), result)),
                     }
@@ -77,9 +77,14 @@ mod tests {
         let services = (0..200).map(|index| (format!("a-{index}"), &silent)).chain([("z".into(), &healthy)]);
         let dialers = services.map(|(name, listener)| {
             let target = Target::new(listener.local_addr().unwrap().to_string());
-            (name.parse().unwrap(), Arc::new(TargetDialer::new(target, Resolver::new(Answer::query_system))))
+            let address = target.parse_address().unwrap();
+            (
+                name.parse().unwrap(),
+                Arc::new(TargetDialer::new(target, None, Resolver::new(Answer::query_system))),
+                address,
+            )
         });
-        let monitor = HealthMonitor::start(&Handle::current(), &dialers.collect());
+        let monitor = HealthMonitor::start(&Handle::current(), dialers);
         while monitor.results.lock().is_empty() {
             sleep(Duration::from_millis(10)).await;
         }

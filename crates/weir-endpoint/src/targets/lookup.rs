@@ -8,13 +8,14 @@ use std::{
     collections::HashMap,
     io,
     net::IpAddr,
-    sync::mpsc,
+    sync::{Arc, mpsc},
     thread,
     time::{Duration, Instant},
 };
 
 use parking_lot::Mutex;
-use weir_transport::Answer;
+use tokio::sync::Semaphore;
+use weir_transport::{Answer, Resolver};
 
 use super::{
     ConnectError,
@@ -27,6 +28,23 @@ const TTL: Duration = Duration::from_secs(1);
 const HOSTS_REWRITE_DELAY: Duration = Duration::from_millis(250);
 /// The lowest timeout of resolv.conf(5). A query that fails sooner has had a reply.
 const MIN_QUERY_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// These bound the answers and the threads for the names that clients choose below a wildcard.
+pub const MAX_REQUESTED_NAME_COUNT: usize = 16_384;
+const MAX_REQUESTED_LOOKUP_COUNT: usize = 512;
+
+/// Returns a resolver that keeps no state for a name outside its cache.
+pub fn create_request_resolver() -> Arc<Resolver> {
+    let permits = Semaphore::new(MAX_REQUESTED_LOOKUP_COUNT);
+    Resolver::new(move |name| {
+        let message = || format!("{MAX_REQUESTED_LOOKUP_COUNT} lookups have not ended");
+        let _permit = permits.try_acquire().map_err(|_| io::Error::new(io::ErrorKind::TimedOut, message()))?;
+        // A search domain would turn a name that does not exist into that of another host.
+        let is_listed = !read_hosts_file(name)?.is_empty();
+        let host = query_system(&format!("{name}{}", if is_listed || !name.contains('.') { "" } else { "." }), None)?;
+        Ok(Answer { addresses: host.unwrap_or_default().addresses, ttl: TTL })
+    })
+}
 
 /// The source of a name's last answer.
 #[derive(Clone)]

@@ -3,6 +3,7 @@
 mod connect;
 mod health;
 mod lookup;
+mod networks;
 mod system_resolver;
 
 use std::{
@@ -13,7 +14,7 @@ use std::{
 };
 
 use parking_lot::{Mutex, RwLock};
-use weir_directory::{Name, ServiceHealth};
+use weir_directory::{Destination, Directory, Name, Service, ServiceHealth, TargetAddress};
 use weir_proto::{
     Instant,
     connector::{ConnectorShared, ServiceLimits},
@@ -22,6 +23,7 @@ use weir_proto::{
 use weir_transport::Resolver;
 
 pub(crate) use self::connect::ConnectError;
+pub use self::networks::AllowedNetwork;
 use self::{
     connect::{Purpose, ServiceSocket, TargetDialer},
     health::HealthMonitor,
@@ -35,11 +37,11 @@ use crate::{
 /// With no local port left, each `connect` searches them all, which takes milliseconds. It is tried this often.
 const PORT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
-/// Where a service is. A connector dials nothing else.
+/// What a connector's own file says about a service.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Target {
-    /// `HOST:PORT`.
-    pub address: String,
+    /// `HOST:PORT`, which replaces the topology's target and needs no allowed network.
+    pub address: Option<String>,
     pub limits: ServiceLimits,
     /// Bytes per second in each direction, for all streams together.
     pub rate_limit: Option<u64>,
@@ -48,35 +50,78 @@ pub struct Target {
     pub connect_timeout: Duration,
 }
 
+impl Default for Target {
+    fn default() -> Self {
+        let (limits, connect_timeout) = (ServiceLimits::default(), Duration::from_secs(10));
+        Self { address: None, limits, rate_limit: None, health_check_interval: None, connect_timeout }
+    }
+}
+
 impl Target {
     pub fn new(address: impl Into<String>) -> Self {
-        let (limits, connect_timeout) = (ServiceLimits::default(), Duration::from_secs(10));
-        Self { address: address.into(), limits, rate_limit: None, health_check_interval: None, connect_timeout }
+        Self { address: Some(address.into()), ..Self::default() }
     }
+
+    fn parse_address(&self) -> Option<TargetAddress> {
+        let (host, port) = self.address.as_ref()?.rsplit_once(':')?;
+        Some(TargetAddress { host: host.trim_matches(['[', ']']).into(), port: Some(port.parse().ok()?) })
+    }
+}
+
+/// Everything that a connector may dial.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct TargetSettings {
+    pub services: BTreeMap<Name, Target>,
+    /// For the targets and hosts of the topology. Without any, only `services` with an address are served.
+    pub allowed_networks: Arc<[AllowedNetwork]>,
 }
 
 /// All workers share it.
 pub(crate) struct Targets {
     connector: Arc<ConnectorShared>,
     table: RwLock<TargetTable>,
+    /// What `table` is derived from: the settings, and the services of the connector's site. It is locked first.
+    sources: Mutex<(TargetSettings, BTreeMap<Name, Service>)>,
     resolver: Arc<Resolver>,
+    /// For the names that clients choose.
+    request_resolver: Arc<Resolver>,
     /// The services that have been reported as having no target.
     unconfigured_services: Mutex<BTreeSet<Name>>,
     /// For probes.
     runtime: BackgroundRuntime,
 }
 
-/// What a reload replaces.
+/// What a reload or a new topology replaces.
 struct TargetTable {
-    dialers: BTreeMap<Name, Arc<TargetDialer>>,
+    services: BTreeMap<Name, ServiceTarget>,
     /// When each service that had no local port left may be dialed again.
     port_retry_times: BTreeMap<Name, Instant>,
     monitor: HealthMonitor,
 }
 
+struct ServiceTarget {
+    entry: Service,
+    /// That of the connector's file, or else the topology's.
+    address: Option<TargetAddress>,
+    dialer: Arc<TargetDialer>,
+    /// The address that stands for the service's health. A service with several hosts has none.
+    probed_address: Option<TargetAddress>,
+}
+
+impl ServiceTarget {
+    /// Returns the address if it is the only one that the service has, so that one connect shows the service's health.
+    fn get_only_address(&self) -> Option<&TargetAddress> {
+        let has_one_port = self.address.is_some() || self.entry.hosts.len() == 1;
+        self.probed_address.as_ref().filter(|_| self.entry.ports.is_empty() && has_one_port)
+    }
+}
+
 impl TargetTable {
-    fn new(runtime: &BackgroundRuntime, dialers: BTreeMap<Name, Arc<TargetDialer>>) -> Self {
-        Self { monitor: HealthMonitor::start(runtime.handle(), &dialers), dialers, port_retry_times: BTreeMap::new() }
+    fn new(runtime: &BackgroundRuntime, services: BTreeMap<Name, ServiceTarget>) -> Self {
+        let probes = services
+            .iter()
+            .filter_map(|(name, it)| Some((name.clone(), it.dialer.clone(), it.probed_address.clone()?)));
+        Self { monitor: HealthMonitor::start(runtime.handle(), probes), services, port_retry_times: BTreeMap::new() }
     }
 }
 
@@ -91,22 +136,76 @@ impl Targets {
         let runtime = BackgroundRuntime::start("targets")?;
         let (lookup, table) = (TargetLookup::default(), RwLock::new(TargetTable::new(&runtime, BTreeMap::new())));
         let resolver = Resolver::with_interim_answers(move |name, set_answer| lookup.look_up_name(name, set_answer));
-        Ok(Self { connector, table, resolver, unconfigured_services: Mutex::default(), runtime })
+        let (request_resolver, sources, unconfigured_services) =
+            (lookup::create_request_resolver(), Mutex::default(), Mutex::default());
+        Ok(Self { connector, table, sources, resolver, request_resolver, unconfigured_services, runtime })
     }
 
-    pub fn replace(&self, targets: BTreeMap<Name, Target>) {
-        let limits = targets.iter().map(|(name, target)| (name.clone(), target.limits)).collect();
+    pub fn set_settings(&self, settings: TargetSettings) {
+        let mut sources = self.sources.lock();
+        sources.0 = settings;
         self.resolver.expire_answers();
-        let create_dialer = |target| Arc::new(TargetDialer::new(target, self.resolver.clone()));
-        let dialers = targets.into_iter().map(|(name, target)| (name, create_dialer(target))).collect();
-        *self.table.write() = TargetTable::new(&self.runtime, dialers);
+        self.request_resolver.expire_answers();
+        self.replace_table(&sources.0, &sources.1);
+    }
+
+    /// Adopts the services that `directory` has at the site of `connector_name`.
+    pub fn set_directory(&self, connector_name: &Name, directory: &Directory) {
+        let contents = directory.contents();
+        let site = contents.connectors.get(connector_name.as_str()).map(|entry| &entry.site);
+        let list_services = || contents.services.iter().filter(|(_, service)| Some(&service.site) == site);
+        let mut sources = self.sources.lock();
+        if !list_services().eq(&sources.1) {
+            sources.1 = list_services().map(|(name, service)| (name.clone(), service.clone())).collect();
+            self.replace_table(&sources.0, &sources.1);
+        }
+    }
+
+    fn replace_table(&self, settings: &TargetSettings, entries: &BTreeMap<Name, Service>) {
+        let create_target = |(name, entry): (&Name, &Service)| {
+            let mut target = settings.services.get(name).cloned().unwrap_or_default();
+            let own_address = target.parse_address();
+            let networks = own_address.is_none().then(|| settings.allowed_networks.clone());
+            let address = own_address.or(entry.target.clone());
+            if networks.as_ref().is_some_and(|it| it.is_empty()) || (address.is_none() && entry.hosts.is_empty()) {
+                return None;
+            }
+            let has_single_host = address.is_some() || entry.has_single_host();
+            // No accept queue is shared, and connects to absent hosts must not delay those to the others.
+            if !has_single_host && target.limits.max_pending_connects == ServiceLimits::default().max_pending_connects {
+                target.limits.max_pending_connects = target.limits.max_streams;
+            }
+            let resolver = if has_single_host { &self.resolver } else { &self.request_resolver };
+            let dialer = Arc::new(TargetDialer::new(target, networks, resolver.clone()));
+            let is_probed = has_single_host && entry.has_port(weir_directory::Protocol::Tcp, entry.port);
+            let probed_address = entry.select_address(address.as_ref(), None).filter(|_| is_probed);
+            Some((name.clone(), ServiceTarget { entry: entry.clone(), address, dialer, probed_address }))
+        };
+        let services: BTreeMap<_, _> = entries.iter().filter_map(create_target).collect();
+        let limits = services.iter().map(|(name, it)| (name.clone(), it.dialer.target.limits)).collect();
+        let mut table = self.table.write();
+        for (name, _) in services.iter().filter(|(_, target)| target.probed_address.is_none()) {
+            // No later probe would replace a failed one.
+            if table.services.get(name).is_some_and(|previous| previous.probed_address.is_some()) {
+                self.connector.set_service_health(name, true);
+            }
+        }
+        *table = TargetTable::new(&self.runtime, services);
         self.connector.set_services(limits);
     }
 
     /// Returns the reason if the stream must be refused.
-    pub fn create_connect(&self, now: Instant, service: &Name) -> Result<(ConnectFuture, AttemptAddresses), Reason> {
+    pub fn create_connect(
+        &self,
+        now: Instant,
+        service: &Name,
+        destination: Option<&Destination>,
+    ) -> Result<(ConnectFuture, AttemptAddresses), Reason> {
         let table = self.table.read();
-        let dialer = table.dialers.get(service).cloned().ok_or(Reason::ServiceNotConfigured)?;
+        let ServiceTarget { entry, address, dialer, .. } =
+            table.services.get(service).ok_or(Reason::ServiceNotConfigured)?;
+        let (address, dialer) = (entry.select_address(address.as_ref(), destination), dialer.clone());
+        let address = address.ok_or(Reason::ServiceNotConfigured)?;
         if table.port_retry_times.get(service).is_some_and(|&retry_at| now < retry_at) {
             return Err(Reason::ServiceLimit);
         }
@@ -114,7 +213,7 @@ impl Targets {
         let shared_addresses = addresses.clone();
         let future = Box::pin(async move {
             let purpose = Purpose::Stream(stream_count, &shared_addresses);
-            let ServiceSocket { socket, address, error } = dialer.connect(purpose).await?;
+            let ServiceSocket { socket, address, error } = dialer.connect(&address, purpose).await?;
             let socket = ApplicationSocket::with_peer_address(socket, Some(address));
             Ok(Attachment {
                 socket_error: error,
@@ -124,9 +223,14 @@ impl Targets {
         Ok((future, addresses))
     }
 
+    /// One of a service's several hosts or ports says nothing about the others, so it is ignored.
     pub fn record_health(&self, service: &Name, is_healthy: bool) {
-        self.table.read().monitor.discard_result(service);
-        self.connector.set_service_health(service, is_healthy);
+        let table = self.table.read();
+        if table.services.get(service).is_some_and(|target| target.get_only_address().is_some()) {
+            table.monitor.discard_result(service);
+            drop(table);
+            self.connector.set_service_health(service, is_healthy);
+        }
     }
 
     /// Returns the reason with which to refuse the stream.
@@ -144,21 +248,28 @@ impl Targets {
             ConnectError::NoPort => {
                 self.table.write().port_retry_times.insert(service, now + PORT_RETRY_INTERVAL);
             }
-            ConnectError::Shortage(_) => {}
+            ConnectError::Shortage(_) | ConnectError::NotAllowed(_) => {}
         }
         match error {
             ConnectError::Service(error) if error.kind() == io::ErrorKind::TimedOut => Reason::Timeout,
             ConnectError::Service(_) => Reason::ServiceDown,
+            ConnectError::NotAllowed(_) => Reason::AddressNotAllowed,
             ConnectError::NoPort | ConnectError::Shortage(_) => Reason::ServiceLimit,
         }
     }
 
     /// Called about once a second.
     pub fn update_health(&self) {
+        self.request_resolver.limit_answers(lookup::MAX_REQUESTED_NAME_COUNT);
         for (service, result) in self.table.read().monitor.take_results() {
             self.connector.set_service_health(&service, result.is_ok());
-            if matches!(result, Err(ConnectError::Service(error)) if !is_refusal(&error)) {
-                self.connector.record_connect_timeout(&service);
+            match result {
+                Err(ConnectError::Service(error)) if !is_refusal(&error) => {
+                    self.connector.record_connect_timeout(&service)
+                }
+                // An attempt fails at once, and gives the client the exact reason.
+                Err(ConnectError::NotAllowed(_)) => self.connector.record_connect_refusal(&service),
+                _ => {}
             }
         }
         let services = self.connector.list_service_health().into_iter();

@@ -44,7 +44,11 @@ pub fn format_status(status: &Status, lists_all: bool) -> String {
     });
     let services = status.services.iter().map(|service| {
         let hosts: String = service.hosts.iter().map(|host| format!(" {host}")).collect();
-        [service.name.to_string(), format!("{}:{}{hosts}", service.host, service.port)]
+        let addresses = match service.ports.is_empty() {
+            true => format!("{}:{}{hosts}", service.host, service.port),
+            false => format!("{}{hosts}, ports {}", service.host, service.ports.join(" ")),
+        };
+        [service.name.to_string(), addresses]
     });
     let summarize = |count: usize, noun: &str| {
         (count > MAX_ROW_COUNT && !lists_all).then(|| format!("{count} {noun}; `weir status --all` lists them\n"))

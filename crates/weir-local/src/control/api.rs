@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use weir_directory::{DOMAIN_SUFFIX, Destination, Name, UnixSeconds, path::Path};
+use weir_directory::{DOMAIN_SUFFIX, HostEntry, Name, UnixSeconds, path::Path};
 use weir_endpoint::{Client, ClientStatus, Event, ReportKind};
 use weir_transport::Mode;
 
@@ -111,9 +111,12 @@ pub struct ServiceStatus {
     pub name: Name,
     pub host: String,
     pub port: u16,
-    /// Its real names.
+    /// Its real names, wildcards and subnets.
     #[serde(default)]
-    pub hosts: Vec<Destination>,
+    pub hosts: Vec<HostEntry>,
+    /// All ports and ranges, if it has any besides the TCP port `port`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub ports: Vec<String>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -161,8 +164,10 @@ impl Status {
         });
         let directory = client.get_directory();
         let convert_service = |(name, port): (Name, _)| {
-            let hosts = directory.contents().services.get(name.as_str()).map(|service| service.hosts.clone());
-            ServiceStatus { host: format!("{name}{DOMAIN_SUFFIX}"), name, port, hosts: hosts.unwrap_or_default() }
+            let service = directory.contents().services.get(name.as_str());
+            let hosts = service.map(|service| service.hosts.clone()).unwrap_or_default();
+            let ports = service.iter().flat_map(|service| &service.ports).map(ToString::to_string).collect();
+            ServiceStatus { host: format!("{name}{DOMAIN_SUFFIX}"), name, port, hosts, ports }
         };
         Self {
             name: credential.name,

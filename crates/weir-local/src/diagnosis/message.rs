@@ -257,7 +257,12 @@ impl Diagnosis {
                 format!("The service {service} is down, although its site is online; tell the service's operator.")
             }
             Reason::ServiceNotConfigured => format!(
-                "The service {service} is in the topology but not in its connector's file; tell the site's operator."
+                "The service {service} is in the topology but not in its connector's file, which needs a target or \
+                 `allowed_networks`; tell the site's operator, or name a host if the service has wildcards or subnets."
+            ),
+            Reason::AddressNotAllowed => format!(
+                "The address of this host of {service} is not in its connector's `allowed_networks`; tell the site's \
+                 operator."
             ),
             Reason::SiteOffline => format!(
                 "The site of {service} is offline: none of its connectors is reachable; tell the site's operator."

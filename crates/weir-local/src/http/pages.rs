@@ -41,7 +41,7 @@ pub fn create_refusal_page(reason: Reason, diagnosis: &Diagnosis) -> Page {
 fn get_status(reason: Reason) -> StatusCode {
     match reason {
         Reason::UnknownService => StatusCode::NOT_FOUND,
-        Reason::Denied | Reason::Refused(_) => StatusCode::FORBIDDEN,
+        Reason::Denied | Reason::AddressNotAllowed | Reason::Refused(_) => StatusCode::FORBIDDEN,
         Reason::ServiceDown | Reason::ServiceNotConfigured => StatusCode::BAD_GATEWAY,
         Reason::Timeout => StatusCode::GATEWAY_TIMEOUT,
         _ => StatusCode::SERVICE_UNAVAILABLE,

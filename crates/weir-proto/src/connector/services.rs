@@ -123,10 +123,11 @@ impl ConnectorSession {
             .and_then(|()| self.admit_stream(now, &service, has_replica));
         let peer = &self.signed_credential.credential.name;
         let key = result.inspect_err(|reason| {
-            tracing::info!(event = "stream_refused", %peer, %service, reason = reason.code());
+            let destination = destination.as_deref().map(tracing::field::display);
+            tracing::info!(event = "stream_refused", %peer, %service, destination, reason = reason.code());
             self.shared.services.lock().unadmitted_count += 1;
         })?;
-        self.engine.streams[key].destination = destination.filter(|it| it.may_move());
+        self.engine.streams[key].destination = destination;
         self.engine.streams[key].lease = Some(self.select_lease(Some(&service)));
         self.engine.streams[key].send.apply_grant(granted);
         self.engine.attach_stream(now, key, self.key, index);

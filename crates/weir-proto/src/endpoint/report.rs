@@ -2,7 +2,7 @@
 
 use std::{fmt, time::Duration};
 
-use weir_directory::Name;
+use weir_directory::{Destination, Name};
 
 use super::{Engine, Phase, StreamEvent, StreamKey};
 use crate::{
@@ -56,6 +56,8 @@ pub struct StreamReport {
     pub kind: ReportKind,
     pub stream_id: StreamId,
     pub service: Name,
+    /// The host and port that the application asked for.
+    pub destination: Option<Destination>,
     /// The far endpoint, once it is known.
     pub peer: Option<Name>,
     pub cause: Option<Teardown>,
@@ -79,6 +81,7 @@ impl StreamReport {
             kind: ReportKind::Refused,
             stream_id: StreamId::default(),
             service,
+            destination: None,
             peer: None,
             cause: Some(Teardown::new(reason)),
             sent_offset: 0,
@@ -155,6 +158,7 @@ impl Engine {
             kind,
             stream_id: stream.id,
             service: stream.service.clone(),
+            destination: stream.destination.as_deref().cloned(),
             peer: stream.session.and_then(|session| self.sessions.get(session)?.peer.clone()),
             cause,
             sent_offset: stream.send.end(),

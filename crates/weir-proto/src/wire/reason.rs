@@ -134,6 +134,8 @@ pub enum Reason {
     Evicted,
     #[error("the client has repeated the open in another session")]
     OpenWithdrawn,
+    #[error("the connector may not reach the host's address")]
+    AddressNotAllowed,
 }
 
 impl Reason {
@@ -152,6 +154,7 @@ impl Reason {
                 | ServiceUnhealthy
                 | ServiceLimit
                 | ServiceNotConfigured
+                | AddressNotAllowed
                 | BufferLimit
                 | Busy
                 | Draining
@@ -190,6 +193,7 @@ impl Reason {
             Self::ApplicationReset => "application_reset",
             Self::StreamUnknown => "stream_unknown",
             Self::ServiceNotConfigured => "service_not_configured",
+            Self::AddressNotAllowed => "address_not_allowed",
             Self::AuditLogBlocked => "audit_log_blocked",
             Self::OpenWithdrawn => "open_withdrawn",
             Self::LeaseExpired => "lease_expired",

@@ -126,6 +126,14 @@ impl Resolver {
         }
     }
 
+    /// Forgets the names without a running lookup if there are more than `max_count`.
+    pub fn limit_answers(&self, max_count: usize) {
+        let mut entries = self.lock_entries();
+        if entries.len() > max_count {
+            entries.retain(|_, entry| Arc::strong_count(&entry.thread_token) > 1);
+        }
+    }
+
     async fn resolve_name(self: &Arc<Self>, name: String, lookup_timeout: Duration) -> io::Result<Vec<IpAddr>> {
         let now = Instant::now();
         let (mut receiver, started_at) = {

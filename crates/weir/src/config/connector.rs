@@ -7,7 +7,7 @@ use serde::{
     de::{Error, MapAccess, Visitor, value::MapAccessDeserializer},
 };
 use weir_directory::Name;
-use weir_endpoint::Target;
+use weir_endpoint::{AllowedNetwork, Target, TargetSettings};
 use weir_proto::{
     connector::{ConnectorConfig, ServiceLimits},
     link::Tuning,
@@ -45,8 +45,18 @@ pub struct ConnectorSettings {
     pub share_threads: bool,
     pacing: bool,
     bulk_connection: bool,
+    #[serde(deserialize_with = "parse_networks")]
+    allowed_networks: Vec<AllowedNetwork>,
     #[serde(deserialize_with = "parse_services")]
     services: BTreeMap<Name, ServiceEntry>,
+}
+
+fn parse_networks<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<AllowedNetwork>, D::Error> {
+    Vec::<String>::deserialize(deserializer)?.iter().map(|text| text.parse().map_err(Error::custom)).collect()
+}
+
+fn parse_target<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<HostPort>, D::Error> {
+    parse_text(deserializer).map(Some)
 }
 
 fn parse_services<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<BTreeMap<Name, ServiceEntry>, D::Error> {
@@ -74,6 +84,7 @@ impl Default for ConnectorSettings {
             share_threads: true,
             pacing: config.tuning.pacing,
             bulk_connection: config.tuning.bulk_connection,
+            allowed_networks: Vec::new(),
             services: BTreeMap::new(),
         }
     }
@@ -103,9 +114,9 @@ impl ConnectorSettings {
         }
     }
 
-    pub fn to_targets(&self) -> BTreeMap<Name, Target> {
+    pub fn to_targets(&self) -> TargetSettings {
         let create_target = |service: &ServiceSettings| Target {
-            address: service.target.to_string(),
+            address: service.target.as_ref().map(ToString::to_string),
             limits: ServiceLimits {
                 max_streams: service.max_streams,
                 max_pending_connects: service.max_pending_connects,
@@ -114,15 +125,16 @@ impl ConnectorSettings {
             health_check_interval: service.health_check_interval,
             connect_timeout: service.connect_timeout,
         };
-        self.services.iter().map(|(name, ServiceEntry(service))| (name.clone(), create_target(service))).collect()
+        let services = self.services.iter().map(|(name, ServiceEntry(service))| (name.clone(), create_target(service)));
+        TargetSettings { services: services.collect(), allowed_networks: self.allowed_networks[..].into() }
     }
 }
 
 #[derive(Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct ServiceSettings {
-    #[serde(deserialize_with = "parse_text")]
-    target: HostPort,
+    #[serde(default, deserialize_with = "parse_target")]
+    target: Option<HostPort>,
     #[serde(default = "get_default_max_streams", deserialize_with = "parse_limit")]
     max_streams: usize,
     #[serde(default = "get_default_max_pending_connects", deserialize_with = "parse_limit")]
@@ -144,7 +156,7 @@ fn get_default_max_pending_connects() -> usize {
 }
 
 fn get_default_connect_timeout() -> Duration {
-    Target::new("").connect_timeout
+    Target::default().connect_timeout
 }
 
 /// A table, or only its `target`. An untagged enum would hide which key of the table is wrong.

@@ -20,6 +20,8 @@ fn errors_name_the_key_and_value() {
         ("connector", "relay_count = 0", "expected an integer from 1"),
         ("connector.services", "ssh = \"host\"", "expected HOST:PORT"),
         ("connector.services", "ssh = \"::1:22\"", "expected HOST:PORT"),
+        ("connector", "allowed_networks = [\"10.1.2.3/16\"]", "invalid subnet"),
+        ("connector", "allowed_networks = [\"*.corp.example\"]", "invalid network"),
         ("connector.services", "ssh = 22", "invalid type"),
         ("connector.services.ssh", "max_streams = 0", "expected an integer from 1"),
         ("connector.services.ssh", "rate_limit = 1000000", "expected a rate"),
@@ -29,7 +31,6 @@ fn errors_name_the_key_and_value() {
         let error = get_error(&format!("[{table}]\n{setting}"));
         assert!(error.starts_with(&format!("{table}.{setting}: {expected}")), "{error}");
     }
-    assert_eq!(get_error("[connector.services.ssh]"), "connector.services.ssh: missing field `target`");
     assert!(get_error("[connector.services]\n\"a b\" = \"host:1\"").contains("invalid name \"a b\""));
     assert!(get_error("[relays]").starts_with("relays: unknown field"));
     assert!(get_error("\n[client]\nbuffer_limit = 64MiB").starts_with("line 3: buffer_limit = 64MiB: "));
@@ -93,8 +94,8 @@ fn parses_units_and_both_forms_of_a_service() {
         ));
         let settings = config.unwrap().connector;
         assert_eq!(settings.to_connector_config().buffer_limit, 64 << 20);
-        let targets = settings.to_targets();
-        assert_eq!((targets["ssh"].address.as_str(), targets["ssh"].rate_limit), ("[::1]:22", None));
+        let targets = settings.to_targets().services;
+        assert_eq!((targets["ssh"].address.as_deref(), targets["ssh"].rate_limit), (Some("[::1]:22"), None));
         assert_eq!(targets["web"].rate_limit, Some(bytes_per_second));
         assert_eq!(targets["web"].connect_timeout, Duration::from_secs(90));
     }

@@ -138,3 +138,37 @@ pub fn start_server(host: &Host, command: &mut Command, port: u16) -> Process {
     });
     process
 }
+
+/// Gives the connector's host each address of `entries` on its loopback interface, and the name in its hosts file.
+pub fn add_site_hosts(deployment: &Deployment, entries: &[(&str, &str)]) {
+    let site = &deployment.connector.host;
+    let lines: String = entries.iter().map(|(name, address)| format!("{address} {name}\n")).collect();
+    site.run(|| File::options().append(true).open("/etc/hosts")?.write_all(lines.as_bytes())).unwrap();
+    for (_, address) in entries.iter().filter(|(_, address)| !address.starts_with("127.")) {
+        read_output(site.command("ip").args(["address", "replace", address, "dev", "lo"]));
+    }
+}
+
+/// Sets the connector's `allowed_networks` to the TOML array `networks`, and waits for its reload.
+pub fn allow_networks(deployment: &Deployment, networks: &str) {
+    const KEY: &str = "connector.allowed_networks";
+    let connector = &deployment.connector;
+    let (text, reload_count) =
+        (fs::read_to_string(&connector.config).unwrap(), connector.read_events("services_reloaded").len());
+    let lines: Vec<_> = text.lines().filter(|line| !line.starts_with(KEY)).collect();
+    fs::write(&connector.config, format!("{}\n{KEY} = {networks}\n", lines.join("\n"))).unwrap();
+    connector.send_signal(Signal::HUP);
+    connector.wait_for_events("services_reloaded", reload_count + 1);
+}
+
+/// Appends `text` to the topology, applies it, and waits until every relay and the connector have it.
+pub fn add_services(deployment: &Deployment, text: &str) {
+    let path = deployment.get_topology_path();
+    fs::write(&path, fs::read_to_string(&path).unwrap() + text).unwrap();
+    deployment.run_admin(&["apply", path.to_str().unwrap()]);
+    let version = deployment.controller.read_metric("weir_controller_directory_version");
+    deployment.relays.iter().for_each(|relay| relay.wait_for_metric("weir_relay_directory_version", version));
+    wait_until("the connector has the directory", || {
+        deployment.connector.read_events("directory_updated").iter().any(|it| it["version"].as_f64() >= Some(version))
+    });
+}

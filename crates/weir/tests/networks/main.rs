@@ -21,4 +21,5 @@ mod paths;
 mod programs;
 mod proxies;
 mod service_sockets;
+mod services;
 mod targets;

@@ -1,0 +1,182 @@
+//! Services with wildcards, subnets, port ranges and targets in the topology.
+
+use std::{
+    fs,
+    io::{self, Write},
+    net::{Ipv4Addr, Ipv6Addr, TcpListener, TcpStream},
+    process::Stdio,
+    thread,
+};
+
+use crate::{
+    fixture::*,
+    support::{deployment::*, *},
+};
+
+const NOT_ALLOWED_CODE: u8 = 2;
+const SERVICES: &str = "
+    [[service]]
+    name = 'plant'
+    site = 'site'
+    hosts = ['*.plant.example', '10.20.0.0/16', 'fd20::/64']
+    ports = [80, '5000-5009']
+    [[service]]
+    name = 'reports'
+    site = 'site'
+    hosts = ['reports.example']
+    port = 81
+    ports = [5001]
+    target = '10.20.0.2:5000'
+    [[site]]
+    name = 'restricted'
+    [[service]]
+    name = 'safety'
+    site = 'restricted'
+    hosts = ['safety.plant.example', '10.20.0.9']
+    port = 80
+";
+
+/// The connector's host has every address of the site, and each of its ports answers with the address that was dialed.
+fn start_site(allowed_networks: &str) -> Deployment {
+    let deployment = Deployment::start(DeploymentOptions { relay_count: 3, ..Default::default() });
+    let names = [
+        ("a.plant.example", "10.20.0.1"),
+        ("deep.b.plant.example", "10.20.0.2"),
+        ("safety.plant.example", "10.20.0.9"),
+        ("outside.plant.example", "10.30.0.1"),
+        ("loopback.plant.example", "127.0.0.1"),
+        ("link.plant.example", "169.254.7.7"),
+        ("mixed.plant.example", "127.0.0.1"),
+        ("mixed.plant.example", "10.20.0.1"),
+    ];
+    add_site_hosts(&deployment, &names);
+    read_output(deployment.connector.host.command("ip").args(["address", "add", "fd20::1", "dev", "lo"]));
+    for port in [80, 5000, 5001, 5010] {
+        let listener = deployment.connector.host.run(|| TcpListener::bind((Ipv6Addr::UNSPECIFIED, port)).unwrap());
+        thread::spawn(move || {
+            for mut stream in listener.incoming().flatten() {
+                let address = stream.local_addr().unwrap();
+                let body = format!("<{} {}>", address.ip().to_canonical(), address.port());
+                _ = write!(stream, "HTTP/1.1 200 OK\r\nContent-Length: {}\r\n\r\n{body}", body.len());
+                _ = stream.shutdown(std::net::Shutdown::Write);
+                thread::spawn(move || io::copy(&mut stream, &mut io::sink()));
+            }
+        });
+    }
+    allow_networks(&deployment, allowed_networks);
+    add_services(&deployment, SERVICES);
+    deployment
+}
+
+#[track_caller]
+fn assert_dialed(reader: impl io::Read, expected: &str) {
+    let text = io::read_to_string(reader).unwrap();
+    assert!(text.ends_with(&format!("<{expected}>")), "{text}");
+}
+
+fn open_socks(client: &HostedNode, host: &str, port: u16) -> Result<TcpStream, u8> {
+    client.host.run(|| connect_socks(SOCKS_ADDRESS, host, port))
+}
+
+#[test]
+fn every_interface_reaches_the_requested_host_and_port() {
+    require_lab!();
+    let deployment = start_site("['10.20.0.0/16', 'fd20::/64']");
+    let client = deployment.start_client("laptop");
+    let cases = [
+        ("a.plant.example:80", "10.20.0.1 80"),
+        ("deep.b.plant.example:5001", "10.20.0.2 5001"),
+        ("10.20.0.9:5000", "10.20.0.9 5000"),
+        ("[fd20::1]:80", "fd20::1 80"),
+        ("reports.example:81", "10.20.0.2 5000"),
+        ("reports.weir:5001", "10.20.0.2 5001"),
+    ];
+    for (destination, expected) in cases {
+        let socks_proxy = format!("socks5h://{SOCKS_ADDRESS}");
+        let http_proxy = format!("http://{HTTP_PROXY_ADDRESS}");
+        for arguments in [&["-x", &socks_proxy][..], &["-x", &http_proxy], &["-px", &http_proxy]] {
+            let mut curl = client.create_host_command("curl");
+            assert_dialed(read_output(curl.arg("-sS").args(arguments).arg(destination)).as_bytes(), expected);
+        }
+        let output = read_output(&mut client.create_command(&["forward", "add", destination, "0"]));
+        let forward = output.split(' ').next().unwrap().parse().unwrap();
+        assert_dialed(client.host.run(|| connect_tcp(forward).unwrap()), expected);
+        assert_dialed(read_output(&mut client.create_command(&["connect", destination])).as_bytes(), expected);
+    }
+    for (destination, _) in cases {
+        wait_until("the access log has the destination of each stream", || {
+            let events = deployment.connector.read_events("stream_opened");
+            events.iter().filter(|event| event["destination"] == destination).count() == 5
+        });
+    }
+
+    // The most specific entry decides, and a wider one does not replace its refusal.
+    for host in ["safety.plant.example", "10.20.0.9"] {
+        assert!(open_socks(&client, host, 80).is_err(), "{host}");
+    }
+    for (host, port, code) in [("a.plant.example", 5010, 4), ("plant.example", 80, 4), ("10.30.0.1", 80, 8)] {
+        assert_eq!(open_socks(&client, host, port).err(), Some(code), "{host}");
+    }
+    // One absent host says nothing about the others.
+    assert_eq!(open_socks(&client, "absent.plant.example", 80).err(), Some(5));
+    assert_eq!(open_socks(&client, "a.plant.example", 5002).err(), Some(5));
+    assert_eq!(deployment.connector.read_metric("weir_connector_unhealthy_services"), 0.0);
+}
+
+#[test]
+fn connector_checks_the_resolved_address_against_its_own_file() {
+    require_lab!();
+    let deployment = start_site("[]");
+    let client = deployment.start_client("laptop");
+    for host in ["a.plant.example", "reports.example"] {
+        let error = read_error(&mut client.create_command(&["connect", host, "5001"]));
+        assert!(error.contains("needs a target or `allowed_networks`"), "{error}");
+    }
+    for (networks, expected) in [
+        ("['10.20.0.0/16']", [None, None, None, Some("10.20.0.1")]),
+        ("['0.0.0.0/0']", [Some("10.30.0.1"), None, None, Some("10.20.0.1")]),
+        ("['127.0.0.1', '169.254.7.0/24']", [None, Some("127.0.0.1"), Some("169.254.7.7"), Some("127.0.0.1")]),
+    ] {
+        allow_networks(&deployment, networks);
+        for (label, expected) in ["outside", "loopback", "link", "mixed"].into_iter().zip(expected) {
+            let result = open_socks(&client, &format!("{label}.plant.example"), 80);
+            match expected {
+                Some(address) => assert_dialed(result.unwrap(), &format!("{address} 80")),
+                None => assert_eq!(result.err(), Some(NOT_ALLOWED_CODE), "{label} with {networks}"),
+            }
+        }
+    }
+    assert_eq!(open_socks(&client, "reports.example", 81).err(), Some(NOT_ALLOWED_CODE));
+    wait_until("the access log has the refusal", || {
+        let events = deployment.connector.read_events("stream_refused");
+        events.iter().any(|it| it["destination"] == "link.plant.example:80" && it["reason"] == "address_not_allowed")
+    });
+}
+
+#[test]
+fn pac_file_routes_wildcards_subnets_and_port_ranges() {
+    require_lab!();
+    let deployment = start_site("['10.20.0.0/16']");
+    let client = deployment.start_client("laptop");
+    let port = client.host.run(|| start_file_server(0, client.directory()));
+    let urls = ["deep.b.plant.example:5001", "10.20.0.1", "reports.example:5001", "a.plant.example:5010", "10.30.0.1"];
+    let frames = urls.map(|url| format!("<iframe src='http://{url}/'></iframe>")).concat();
+    fs::write(client.directory().join("index.html"), format!("<html>{frames}</html>")).unwrap();
+    let mut chromium = create_chromium_command(&client, &format!("http://{}:{port}/index.html", Ipv4Addr::LOCALHOST));
+    let _chromium = Process::spawn(chromium.stdout(Stdio::null()));
+    for expected in ["deep.b.plant.example:5001", "10.20.0.1:80", "reports.example:5001"] {
+        wait_until("the browser has used the proxy", || {
+            deployment.connector.read_events("stream_opened").iter().any(|event| event["destination"] == expected)
+        });
+    }
+    assert_eq!(client.read_events("port_refused").len(), 0);
+}
+
+#[test]
+fn example_topology_is_valid() {
+    require_lab!();
+    let deployment = Deployment::start(DeploymentOptions { relay_count: 3, ..Default::default() });
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/topology.toml");
+    let output = deployment.run_admin(&["apply", "--dry-run", path]);
+    assert!(output.contains("ports [21, 50000-50099]") && output.contains("target 10.20.1.15:6432"), "{output}");
+}
