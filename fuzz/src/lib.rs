@@ -12,6 +12,7 @@ pub mod directory;
 pub mod http;
 pub mod link;
 pub mod record;
+pub mod snapshot;
 pub mod socks;
 pub mod staff_list;
 pub mod websocket;
@@ -29,7 +30,7 @@ macro_rules! list_targets {
 }
 
 pub const TARGETS: &[Target] =
-    list_targets!(cell_backward, cell_forward, directory, http, link, record, socks, staff_list, websocket);
+    list_targets!(cell_backward, cell_forward, directory, http, link, record, snapshot, socks, staff_list, websocket);
 
 #[cfg(test)]
 mod tests {

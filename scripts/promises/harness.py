@@ -67,6 +67,8 @@ class Harness:
         self.record = Record()
         self.load = Load(self.record, self.generator)
         self.peaks: dict[tuple[str, str], float] = {}
+        # Each is a node and an event.
+        self.expected_errors: set[tuple[str, str]] = set()
         self.finished = threading.Event()
 
     def start_network(self, options: str) -> None:
@@ -174,6 +176,7 @@ class Harness:
                 self.add_bound("memory_limit", f"peak {name} of {node.name}", peak, limit)
         for node in self.network.nodes.values():
             errors = [line for line in node.read_log() if line["level"] == "ERROR"]
+            errors = [line for line in errors if (node.name, line["event"]) not in self.expected_errors]
             self.add_bound("node_error", f"error lines of {node.name} {errors[:1]}", len(errors), 0)
             self.add_bound("node_error", f"unexpected exits of {node.name}", node.has_exited(), 0)
         self.network.join_logs(self.record)

@@ -27,6 +27,7 @@ from .load import DOWNLOAD, IDLE, INTERACTIVE, SOCKET_INTERFACES, STALLED, STALL
 from .network import Node, wait_until
 from .record import DEADLINE_SECONDS, MIB, Behavior, Fault, Interface, Outcome, Plan
 from .servers import AccessProxy, start_thread
+from .upgrades import UPGRADE_SCENARIOS
 
 DEGRADATIONS = {
     "loss": Degradation(loss_percent=5),
@@ -459,6 +460,7 @@ PACKET_SCENARIOS: dict[str, Callable[[Harness], None]] = {
 SCENARIOS: dict[str, Callable[[Harness], None]] = {
     **PACKET_SCENARIOS,
     **LEASE_SCENARIOS,
+    **UPGRADE_SCENARIOS,
     "relay_failures": run_relay_failures,
     "interrupted_drains": run_interrupted_drains,
     "successive_failures_5": functools.partial(run_successive_failures, relay_count=5),

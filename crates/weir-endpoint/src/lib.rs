@@ -32,6 +32,8 @@ mod targets;
 pub use background::BackgroundRuntime;
 pub use client::{AttachError, AttachRequest, Attached, Client, ClientOptions, ClientStatus, LookupError};
 pub use connector::{Connector, ConnectorOptions};
+#[cfg(target_os = "linux")]
+pub use connector::{DirectoryState, HandoverCounts, HandoverError, StoppedConnector};
 pub use events::{AUDIT_LOG_TARGET, Event};
 pub use pump::{InputFilter, SocketAdapter, Verdict};
 pub use stream::{Stream, StreamError};

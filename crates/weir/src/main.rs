@@ -1,6 +1,7 @@
 //! The `weir` command line.
 
 mod config;
+mod connector;
 #[cfg(feature = "server")]
 mod dev;
 mod enroll;
@@ -10,6 +11,8 @@ mod install;
 mod logging;
 mod node;
 mod signals;
+#[cfg(target_os = "linux")]
+mod upgrade;
 
 use std::{
     io::{self, Write},
@@ -58,7 +61,11 @@ enum Command {
     #[command(flatten)]
     Local(weir_local::Command),
     /// Run a connector, which connects streams to a site's services
-    Connector,
+    Connector {
+        #[cfg(target_os = "linux")]
+        #[command(subcommand)]
+        command: Option<upgrade::ConnectorCommand>,
+    },
     /// Run a relay
     #[cfg(feature = "server")]
     Relay,
@@ -120,7 +127,13 @@ fn run_command(CommandLine { config: config_path, command }: CommandLine) -> Res
             };
             return run_single_threaded(async { Ok(weir_local::run_command(command, context).await) });
         }
-        Command::Connector => run_single_threaded(node::run_connector(load_config()?))?,
+        #[cfg(target_os = "linux")]
+        Command::Connector { command } => return upgrade::run_command(command, config_path.as_deref()),
+        #[cfg(not(target_os = "linux"))]
+        Command::Connector {} => run_single_threaded(async {
+            let node = connector::ConnectorNode::start(load_config()?, None, None).await?;
+            node.run(async |_, _| std::future::pending().await).await
+        })?,
         #[cfg(feature = "server")]
         Command::Relay => run_multi_threaded(node::run_relay(load_config()?))?,
         #[cfg(feature = "server")]

@@ -2,13 +2,13 @@
 
 use std::{convert::Infallible, future::pending, pin::pin};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use prometheus_client::{
     encoding::text::{encode, encode_registry},
     registry::Registry,
 };
 use tokio::net::TcpListener;
-use weir_endpoint::{Client, ClientOptions, Connector, ConnectorOptions};
+use weir_endpoint::{Client, ClientOptions};
 
 use crate::{
     config::Config,
@@ -17,7 +17,7 @@ use crate::{
 };
 
 const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
-const NEW_KEYS_ERROR: &str = "`weir enroll` has replaced the node's keys; start the node again to use them";
+pub const NEW_KEYS_ERROR: &str = "`weir enroll` has replaced the node's keys; start the node again to use them";
 
 pub async fn run_client(config: Config) -> Result<()> {
     let mut reload_signal = ReloadSignal::new()?;
@@ -56,46 +56,6 @@ pub async fn run_client(config: Config) -> Result<()> {
         .await
 }
 
-pub async fn run_connector(config: Config) -> Result<()> {
-    let mut reload_signal = ReloadSignal::new()?;
-    let process = Process::start("connector", &config).await?;
-    let connector = Connector::start(ConnectorOptions {
-        state_directory: config.get_state_directory()?,
-        dialer: config.create_dialer()?,
-        config: config.connector.to_connector_config(),
-        targets: config.connector.to_targets(),
-        drain_timeout: config.connector.drain_timeout,
-        shares_threads: config.connector.share_threads,
-    })
-    .await?;
-    connector.watch_audit_log(logging::is_audit_blocked);
-    let reload_services = async {
-        loop {
-            reload_signal.receive().await;
-            match Config::load(config.path.as_deref()).map(|config| config.connector) {
-                Ok(settings) => {
-                    connector.set_thread_sharing(settings.share_threads);
-                    let targets = settings.to_targets();
-                    let service_count = targets.services.len();
-                    connector.set_targets(targets);
-                    tracing::info!(event = "services_reloaded", service_count);
-                }
-                Err(error) => tracing::error!(event = "reload_failed", error = format!("{error:#}")),
-            }
-        }
-    };
-    let serve_until_enrolled = async {
-        tokio::select! {
-            result = reload_services => return result,
-            () = connector.wait_for_new_keys() => {}
-        }
-        connector.reset_streams().await;
-        bail!(NEW_KEYS_ERROR)
-    };
-    let collect_metrics = async || connector.collect_metrics().await;
-    process.run(collect_metrics, serve_until_enrolled, connector.drain_streams(), connector.reset_streams()).await
-}
-
 #[cfg(feature = "server")]
 pub async fn run_relay(config: Config) -> Result<()> {
     let process = Process::start("relay", &config).await?;
@@ -109,7 +69,7 @@ pub async fn run_relay(config: Config) -> Result<()> {
     .await?;
     let serve_until_enrolled = async {
         relay.wait_for_new_keys().await;
-        bail!(NEW_KEYS_ERROR)
+        anyhow::bail!(NEW_KEYS_ERROR)
     };
     process.run(async || relay.collect_metrics().await, serve_until_enrolled, relay.shutdown(), async {}).await
 }
@@ -131,13 +91,22 @@ pub async fn run_controller(config: Config) -> Result<()> {
 }
 
 /// What every role has around its node.
-struct Process {
+pub struct Process {
     stop_signals: StopSignals,
-    metrics_listener: Option<TcpListener>,
+    pub metrics_listener: Option<TcpListener>,
 }
 
 impl Process {
     async fn start(role: &str, config: &Config) -> Result<Self> {
+        Self::start_with_listener(role, config, None).await
+    }
+
+    /// Binds `metrics.listen` unless `inherited_listener` has that address.
+    pub async fn start_with_listener(
+        role: &str,
+        config: &Config,
+        inherited_listener: Option<std::net::TcpListener>,
+    ) -> Result<Self> {
         let stop_signals = StopSignals::new()?;
         // The handler stays installed, so SIGHUP does not end a role that has nothing to reload.
         ReloadSignal::new()?;
@@ -148,8 +117,8 @@ impl Process {
             descriptor_limit.inspect_err(|error| tracing::warn!(event = "descriptor_limit_not_raised", %error)).ok();
         let (version, pid) = (env!("CARGO_PKG_VERSION"), std::process::id());
         tracing::info!(event = "starting", role, version, pid, descriptor_limit);
-        let mut metrics_listener = None;
-        if let Some(address) = config.metrics.listen {
+        let mut metrics_listener = inherited_listener.map(TcpListener::from_std).transpose()?;
+        if let (Some(address), None) = (config.metrics.listen, &metrics_listener) {
             let result = TcpListener::bind(address).await;
             metrics_listener = Some(result.with_context(|| format!("cannot listen on metrics.listen {address}"))?);
         }
@@ -158,7 +127,7 @@ impl Process {
 
     /// Polls `task` until a stop signal, then `shutdown` until it completes or a second signal arrives, and then
     /// the brief `cleanup`. Metrics are served until then.
-    async fn run<R: std::borrow::Borrow<Registry>>(
+    pub async fn run<R: std::borrow::Borrow<Registry>>(
         mut self,
         collect_metrics: impl AsyncFn() -> R,
         task: impl Future<Output = Result<Infallible>>,

@@ -114,7 +114,7 @@ impl Simulation {
         Ok(())
     }
 
-    fn perform_action(&mut self, worker: usize, action: Action) -> Result<(), Failure> {
+    pub(crate) fn perform_action(&mut self, worker: usize, action: Action) -> Result<(), Failure> {
         match action {
             Action::Dial(link, connection, dial) => self.start_dial(worker, link, connection, &dial)?,
             Action::Transmit(link) => {

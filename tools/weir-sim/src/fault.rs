@@ -35,6 +35,12 @@ pub enum Fault {
     Degrade(HostId, Degradation),
     /// SIGTERM for a relay or a connector, without the exit.
     Drain(HostId),
+    /// Starts a connector's standby process beside the running one.
+    StartSuccessor(HostId),
+    /// SIGKILL for that standby.
+    KillSuccessor(HostId),
+    /// Moves the sessions to the standby, if there is one, and ends the old process.
+    HandOver(HostId),
     /// The host's open connections go silent for good.
     ChangeAddress(HostId),
     /// A middlebox drops one of the host's connections, drawn at random, and sends a reset to neither, one or both ends.
@@ -57,6 +63,7 @@ impl Simulation {
             }
             Fault::Pause(host) => {
                 self.record_disturbance(host, DisturbanceKind::Silence);
+                self.kill_successor(host);
                 self.processes[host.0].is_paused = !self.processes[host.0].workers.is_empty();
             }
             Fault::Stall(host, pattern, duration) => {
@@ -83,6 +90,9 @@ impl Simulation {
                     self.run_worker(worker)?;
                 }
             }
+            Fault::StartSuccessor(host) => self.start_successor(host),
+            Fault::KillSuccessor(host) => self.kill_successor(host),
+            Fault::HandOver(host) => self.hand_over(host)?,
             Fault::ChangeAddress(host) => {
                 self.record_connection_change(host);
                 self.network.select_sockets(host).into_iter().for_each(|socket| self.network.sever_connection(socket));

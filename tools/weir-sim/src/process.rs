@@ -11,7 +11,7 @@ use weir_directory::{Directory, Role, VerifyingKey};
 use weir_proto::{
     Instant,
     client::Client,
-    connector::{Connector, ConnectorSession, ConnectorShared},
+    connector::{Connector, ConnectorSession, ConnectorShared, Predecessor},
     endpoint::{Engine, StreamEvent, StreamKey, StreamReport},
     link::{Connection, LinkId},
     relay::{Relay, RelayShared},
@@ -129,6 +129,8 @@ pub(crate) struct Worker {
 pub(crate) struct Process {
     /// Empty while the process is not running.
     pub workers: Range<usize>,
+    /// The workers of a connector's standby process.
+    pub successor: Range<usize>,
     pub is_paused: bool,
     /// The stalls that are in progress. They belong to the host, so they outlast a restart.
     pub stall_count: usize,
@@ -143,6 +145,10 @@ impl Process {
 
 impl Simulation {
     pub(crate) fn start_process(&mut self, host: HostId) {
+        self.processes[host.0].workers = self.start_workers(host, None);
+    }
+
+    pub(crate) fn start_workers(&mut self, host: HostId, predecessor: Option<Predecessor>) -> Range<usize> {
         let (now, first_worker) = (self.clock.now, self.workers.len());
         let (identity, has_controller) = (self.enrollment.get_identity(host).clone(), self.topology.has_controller);
         let directory =
@@ -174,6 +180,7 @@ impl Simulation {
             }
             Role::Connector => {
                 let mut config = self.topology.connector_config.clone();
+                config.predecessor = predecessor;
                 if let Some(site) = self.topology.hosts[host.0].site {
                     config.services.entry(get_service_name(site)).or_default();
                 }
@@ -203,11 +210,12 @@ impl Simulation {
             });
             self.set_timer(self.workers.len() - 1, now);
         }
-        self.processes[host.0].workers = first_worker..self.workers.len();
+        first_worker..self.workers.len()
     }
 
     /// The kernel closes the process's connections and resets its applications' sockets.
     pub(crate) fn kill_process(&mut self, host: HostId) {
+        self.kill_successor(host);
         let process = &mut self.processes[host.0];
         process.is_paused = false;
         for worker in &mut self.workers[std::mem::take(&mut process.workers)] {

@@ -32,6 +32,9 @@ const FAULT_SPACING: Duration = Duration::from_secs(16);
 const STALL_TIMEOUT: Duration = Duration::from_secs(35);
 const LONG_OUTAGE_PROBABILITY: f64 = 0.125;
 
+/// The seeds from this one on also upgrade their connectors, at any time.
+pub const FIRST_UPGRADE_SEED: u64 = 1_000_000_000_000;
+
 /// What one or more runs did.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Summary {
@@ -109,6 +112,9 @@ pub fn run_scenario(seed: u64, roaming_timeout: Option<Duration>, has_long_outag
         let (probability, ends_at) = (generator.choose(&[0.02, 0.2, 0.6]), simulation.now() + Duration::from_secs(12));
         tracing::info!(event = "credit_faults", probability);
         simulation.interceptor = Some(create_credit_interceptor(seed, probability, ends_at));
+    }
+    if seed >= FIRST_UPGRADE_SEED {
+        generator.schedule_upgrades(&mut simulation);
     }
     let mut recovered_at = simulation.now();
     for _ in 0..generator.rng.random_range(1..=2) {
@@ -303,6 +309,21 @@ impl Generator {
         simulation.schedule_fault(Duration::ZERO, Fault::Degrade(host, degradation));
         simulation.schedule_fault(duration, Fault::Recover(host));
         duration
+    }
+
+    /// A successor gets up to 2 s to attach, and may be killed instead of taking over.
+    fn schedule_upgrades(&mut self, simulation: &mut Simulation) {
+        for host in simulation.topology.select_hosts(Role::Connector) {
+            let mut delay = Duration::ZERO;
+            for _ in 0..self.rng.random_range(1..=4) {
+                delay += self.draw_duration(3000);
+                simulation.schedule_fault(delay, Fault::StartSuccessor(host));
+                let max_attach_ms = self.choose(&[100, 2000]);
+                delay += self.draw_duration(max_attach_ms);
+                let fault = if self.rng.random_bool(0.2) { Fault::KillSuccessor(host) } else { Fault::HandOver(host) };
+                simulation.schedule_fault(delay, fault);
+            }
+        }
     }
 
     /// Fails a client, a connector, a whole site or all relays for up to 10 minutes. The hosts return one by one.

@@ -96,6 +96,7 @@ impl Simulation {
         let enrollment = Enrollment::new(&topology, START_TIME, &mut rng);
         let create_process = |_| Process {
             workers: 0..0,
+            successor: 0..0,
             is_paused: false,
             stall_count: 0,
             cached_directory: enrollment.directory.clone(),

@@ -1,5 +1,7 @@
 //! The connector: workers that run the protocol and connect streams to the site's services.
 
+#[cfg(target_os = "linux")]
+mod handover;
 mod threads;
 mod worker;
 
@@ -19,6 +21,8 @@ use weir_proto::{
 use weir_runtime::{Clock, ControlPlane, HeapTrimmer, NodeState, StartError, metrics::Snapshot, publish_directory};
 use weir_transport::Dialer;
 
+#[cfg(target_os = "linux")]
+pub use self::handover::{DirectoryState, HandoverCounts, HandoverError, StoppedConnector};
 use self::{threads::WorkerThreads, worker::ConnectorWorker};
 use crate::{
     TargetSettings,

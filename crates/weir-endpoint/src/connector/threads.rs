@@ -36,6 +36,8 @@ pub(super) struct WorkerThreads {
 struct Placement {
     slots: Vec<WorkerSlot>,
     shares_threads: AtomicBool,
+    /// Another process has the sessions, so no worker may run. It changes only while all of them are locked.
+    is_retired: AtomicBool,
     /// Its CPU use over the last second, and that of the workers that have returned since.
     first_thread_percent: AtomicU8,
 }
@@ -74,6 +76,7 @@ impl WorkerThreads {
             Arc::new(Placement {
                 slots,
                 shares_threads: shares_threads.into(),
+                is_retired: AtomicBool::new(false),
                 first_thread_percent: AtomicU8::new(0),
             }),
             Vec::new(),
@@ -115,6 +118,16 @@ impl WorkerThreads {
 
     pub fn use_workers<R>(&self, mut operation: impl FnMut(&mut ConnectorWorker) -> R) -> Vec<R> {
         (0..self.placement.slots.len()).map(|index| self.use_worker(index, &mut operation)).collect()
+    }
+
+    /// Stops all workers between two rounds while `operation` runs. If that leaves the flag set, they stay stopped.
+    #[cfg(target_os = "linux")]
+    pub fn stop_workers<R>(&self, operation: impl FnOnce(Vec<&mut ConnectorWorker>, &AtomicBool) -> R) -> R {
+        let Placement { slots, is_retired, .. } = &*self.placement;
+        let mut guards: Vec<_> = slots.iter().map(|slot| slot.worker.lock()).collect();
+        let result = operation(guards.iter_mut().map(|guard| &mut **guard).collect(), is_retired);
+        slots.iter().for_each(|slot| slot.get_waker().wake());
+        result
     }
 
     pub fn set_sharing(&self, shares_threads: bool) {
@@ -167,6 +180,10 @@ impl Worker for WorkerThread {
                 continue;
             }
             let mut worker = slot.worker.lock();
+            if self.placement.is_retired.load(SeqCst) {
+                *deadline = Instant::NEVER;
+                continue;
+            }
             worker.enter_thread(self.index);
             let has_more = worker.run_round() || worker.poll_ready(&slot.wakers[waker_index].context());
             *deadline = if has_more { Instant::ZERO } else { worker.next_deadline() };

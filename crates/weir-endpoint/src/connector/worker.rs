@@ -1,5 +1,8 @@
 //! One worker of a connector: its links, and the service sockets of the sessions that prefer those links.
 
+#[cfg(target_os = "linux")]
+mod handover;
+
 use std::{
     collections::VecDeque,
     sync::Arc,

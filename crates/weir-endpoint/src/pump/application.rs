@@ -38,7 +38,7 @@ pub(super) struct Application {
     pub rate_limited_service: Option<Name>,
     pub waker: TokenWaker<StreamKey>,
     /// The bytes that the engine has taken from the application.
-    sent_offset: u64,
+    pub sent_offset: u64,
     pub is_aborted: bool,
     pub is_check_due: bool,
     pub is_interactive_queued: bool,

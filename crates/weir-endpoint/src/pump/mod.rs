@@ -5,6 +5,8 @@
 
 mod application;
 mod attachment;
+#[cfg(target_os = "linux")]
+mod handover;
 mod input;
 mod pipe;
 mod rate_limit;

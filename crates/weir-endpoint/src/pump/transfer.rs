@@ -5,6 +5,9 @@ use std::{
     task::{Context, Poll, Waker},
 };
 
+#[cfg(target_os = "linux")]
+use weir_proto::endpoint::snapshot::SocketSnapshot;
+
 use super::{ApplicationSocket, InputFilter, input::InitialInput, receive_buffer::ReceiveBuffer};
 
 /// What the engine allows a transfer to do, apart from its data.
@@ -227,5 +230,32 @@ impl Connection {
             ApplicationSocket::Pipe(pipe) => pipe.has_input_fin(),
             _ => cfg!(target_os = "linux") && error.kind() == io::ErrorKind::BrokenPipe,
         }
+    }
+}
+
+#[cfg(target_os = "linux")]
+impl Connection {
+    pub fn to_snapshot(&self, peer_address: Option<std::net::SocketAddr>) -> SocketSnapshot {
+        let &Self {
+            has_received_fin,
+            has_read_fin,
+            has_sent_fin,
+            failure,
+            // Client only.
+            initial_input: _,
+            success_reply: _,
+            // The successor asks the kernel.
+            socket: _,
+            waker: _,
+            receive_buffer: _,
+            has_unconfirmed_bytes: _,
+        } = self;
+        SocketSnapshot { peer_address, has_received_fin, has_read_fin, has_sent_fin, failure }
+    }
+
+    pub fn apply_snapshot(&mut self, snapshot: SocketSnapshot) {
+        let SocketSnapshot { peer_address: _, has_received_fin, has_read_fin, has_sent_fin, failure } = snapshot;
+        (self.has_received_fin, self.has_read_fin, self.has_sent_fin) = (has_received_fin, has_read_fin, has_sent_fin);
+        (self.failure, self.has_unconfirmed_bytes) = (failure, true);
     }
 }

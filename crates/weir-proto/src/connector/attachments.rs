@@ -1,7 +1,11 @@
 //! The connector's links: which relays it attaches to, with one link per relay worker, and which of its own workers
 //! has each link. Any worker may decide, and only the owner of a link dials, closes or writes to it.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use rand::{RngExt, rngs::StdRng};
 use weir_directory::{
@@ -153,6 +157,12 @@ impl Attachments {
         let Some(directory) = shared.get_directory() else { return false };
         let relay_count = shared.config.relay_count;
         let mut selected = self.select_relays(now, &directory, relay_count, true, rng);
+        // The clients' cached paths end at the predecessor's relays.
+        if let Some(predecessor) = shared.config.predecessor.as_ref().filter(|_| shared.is_standby.load(Relaxed)) {
+            selected.retain(|name| !predecessor.relays.contains(name));
+            selected.truncate(relay_count.saturating_sub(predecessor.relays.len()));
+            selected.extend(predecessor.relays.iter().filter(|name| self.relays.contains_key(*name)).cloned());
+        }
         // While too few relays are attached, streams cannot wait for the dials of failed ones to turn out slow.
         if self.relays.values().filter(|relay| relay.is_attached()).count() < PATH_RELAY_COUNT {
             let mut replacements = self.select_relays(now, &directory, relay_count, false, rng);

@@ -1,6 +1,10 @@
 //! The handshakes that admit a circuit and assign it to a session.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use rand::RngExt;
 use weir_directory::{AdmissionError, Directory, Role, SignedCredential};
@@ -43,7 +47,8 @@ impl Connector {
         if request.hop_index != CONNECTOR_HOP_INDEX {
             return Err(CloseReason::Protocol(Violation::UnexpectedFrame));
         }
-        let is_available = self.shared.is_synchronized() && self.handshakes.has_room(request);
+        let is_available = (self.shared.is_standby.load(Relaxed) || self.shared.is_synchronized())
+            && self.handshakes.has_room(request);
         if !is_available && self.shared.is_refusing_circuits() {
             self.links.refuse_circuit(link, id, &self.shared.create_teardown(Reason::Draining));
             return Ok(());
@@ -72,6 +77,9 @@ impl Connector {
 
     /// Returns whether more are waiting.
     pub(super) fn run_handshakes(&mut self, now: Instant) -> bool {
+        if self.shared.is_standby.load(Relaxed) {
+            return false;
+        }
         for turn in self.handshakes.take_turns(now, |key| self.circuits.contains_key(key)) {
             match turn {
                 HandshakeTurn::Run(key) => match self.run_handshake(now, key) {

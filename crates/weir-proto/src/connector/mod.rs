@@ -9,6 +9,7 @@ mod client_reports;
 mod dispatcher;
 mod drain;
 mod ended_sessions;
+mod handover;
 mod handshakes;
 mod inbox;
 mod leases;
@@ -34,6 +35,7 @@ use weir_directory::{DirectoryError, Name, Update};
 
 pub use self::{
     client_reports::ClientReports,
+    handover::Predecessor,
     parking::ParkingStatistics,
     services::ServiceLimits,
     session::{ConnectorSession, SessionHandle},
@@ -73,6 +75,8 @@ pub struct ConnectorConfig {
     /// The services that this connector has a target for.
     pub services: BTreeMap<Name, ServiceLimits>,
     pub tuning: Tuning,
+    /// With one, the connector starts as a standby, until [`Connector::take_over`].
+    pub predecessor: Option<Predecessor>,
 }
 
 impl Default for ConnectorConfig {
@@ -87,6 +91,7 @@ impl Default for ConnectorConfig {
             max_circuits_per_identity: 1024,
             services: BTreeMap::new(),
             tuning: Tuning::default(),
+            predecessor: None,
         }
     }
 }

@@ -198,6 +198,20 @@ impl ConnectorSession {
         Ok(key)
     }
 
+    /// Counts a stream that a predecessor has admitted. Unless the service has accepted it, it waits to connect.
+    pub(super) fn adopt_stream(&mut self, key: StreamKey) {
+        let Some(stream) = self.engine.streams.get(key).filter(|stream| stream.is_live()) else { return };
+        let services = &mut *self.shared.services.lock();
+        let state = services.states.entry(stream.service.clone()).or_default();
+        (state.stream_count, services.stream_count) = (state.stream_count + 1, services.stream_count + 1);
+        if stream.phase == Phase::Opening {
+            services.last_ticket += 1;
+            self.connect_tickets.insert(key, services.last_ticket);
+            state.waiting.insert(services.last_ticket, (self.address.clone(), key));
+            services.start_waiting_connects(&stream.service);
+        }
+    }
+
     /// A stream that has closed meanwhile returns its ticket with its last event.
     pub(super) fn start_connect(&mut self, now: Instant, key: StreamKey) {
         let Some(stream) = self.engine.streams.get(key).filter(|stream| stream.is_live()) else { return };

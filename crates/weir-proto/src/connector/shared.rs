@@ -66,6 +66,8 @@ pub struct ConnectorShared {
     directory: RwLock<Option<Arc<Directory>>>,
     directory_observer: OnceLock<DirectoryObserver>,
     endorsement: RwLock<Option<Box<Signed<Endorsement>>>>,
+    /// Another process still has the sessions, so handshakes wait.
+    pub(super) is_standby: AtomicBool,
     is_draining: AtomicBool,
     /// `Some` once the drain has no stream left: the indexes of the workers whose clients have all replied.
     pub(super) drained_workers: Mutex<Option<BTreeSet<u8>>>,
@@ -130,12 +132,13 @@ impl ConnectorShared {
             services: Mutex::new(Services::new(std::mem::take(&mut config.services))),
             client_reports: Mutex::default(),
             observations: Mutex::default(),
-            process: now.as_micros(),
+            process: config.predecessor.as_ref().map_or(now.as_micros(), |predecessor| predecessor.process),
             unjoined_circuits: Mutex::default(),
             synchronization: Mutex::new(Synchronization::new(now, None)),
             directory: RwLock::new(directory),
             directory_observer: OnceLock::new(),
             endorsement: RwLock::default(),
+            is_standby: config.predecessor.is_some().into(),
             is_draining: AtomicBool::new(false),
             drained_workers: Mutex::default(),
             unix_time: AtomicU64::new(now.as_micros() / 1_000_000),

@@ -119,7 +119,8 @@ impl Holding {
         has_room
     }
 
-    fn try_resize_above(&mut self, size: usize, headroom: usize) -> bool {
+    /// Sets the bytes above the floor, if that leaves `headroom` bytes of the budget.
+    pub fn try_resize_above(&mut self, size: usize, headroom: usize) -> bool {
         let has_room = self.total.try_resize(self.floor + size, headroom);
         if has_room {
             self.own.resize(size);

@@ -12,6 +12,7 @@ pub(crate) mod reset_rule;
 mod ring_buffer;
 mod send_half;
 mod session;
+pub mod snapshot;
 mod stream;
 #[cfg(test)]
 mod tests;

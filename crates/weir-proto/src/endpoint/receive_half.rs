@@ -2,6 +2,7 @@
 
 use std::{collections::VecDeque, ops::Range};
 
+use super::snapshot::{ReceiveSnapshot, SnapshotError, validate_part};
 use crate::wire::Violation;
 
 /// Gaps arise only where a stream changes lanes, and the sender limits those changes.
@@ -187,5 +188,52 @@ impl ReceiveHalf {
 
     pub fn discard_buffer(&mut self) {
         (self.buffer, self.early_ranges, self.received) = (VecDeque::new(), Vec::new(), self.delivered);
+    }
+}
+
+impl ReceiveHalf {
+    pub fn to_snapshot(&self) -> ReceiveSnapshot {
+        let &Self {
+            ref buffer,
+            delivered,
+            received,
+            ref early_ranges,
+            final_offset,
+            is_fin_delivered,
+            confirmed,
+            granted,
+            returned,
+        } = self;
+        let copy_part = |Range { start, end }| {
+            let range = (start - delivered) as usize..(end - delivered) as usize;
+            (start, Vec::from_iter(buffer.range(range).copied()).into())
+        };
+        let ranges = std::iter::once(delivered..received).chain(early_ranges.iter().cloned());
+        let parts = ranges.filter(|range| !range.is_empty()).map(copy_part).collect();
+        ReceiveSnapshot { delivered, parts, final_offset, is_fin_delivered, confirmed, granted, returned }
+    }
+
+    /// The caller inserts the `parts` once it has reserved their memory.
+    pub fn from_snapshot(snapshot: &ReceiveSnapshot) -> Result<Self, SnapshotError> {
+        let &ReceiveSnapshot { delivered, parts: _, final_offset, is_fin_delivered, confirmed, granted, returned } =
+            snapshot;
+        let end = final_offset.unwrap_or(delivered);
+        let is_valid = (delivered..=granted.saturating_sub(returned)).contains(&end)
+            && returned <= granted
+            && (!is_fin_delivered || final_offset == Some(delivered))
+            && confirmed.saturating_sub(is_fin_delivered.into()) <= delivered;
+        validate_part("receive offset", &[granted], is_valid)?;
+        let (buffer, early_ranges, received) = (VecDeque::new(), Vec::new(), delivered);
+        Ok(Self {
+            buffer,
+            delivered,
+            received,
+            early_ranges,
+            final_offset,
+            is_fin_delivered,
+            confirmed,
+            granted,
+            returned,
+        })
     }
 }

@@ -1,6 +1,10 @@
 //! The sending half of a stream. It keeps each byte until a channel has taken it.
 
-use super::{receive_half::MAX_GAP_COUNT, ring_buffer::RingBuffer};
+use super::{
+    receive_half::MAX_GAP_COUNT,
+    ring_buffer::RingBuffer,
+    snapshot::{SendSnapshot, SnapshotError, validate_part},
+};
 use crate::wire::{Lane, Violation};
 
 /// This much of a transfer passes the session's longer ones. It covers a 100 KB reply.
@@ -210,5 +214,45 @@ impl SendHalf {
     pub fn discard_buffer(&mut self) {
         (self.start, self.next) = (self.end(), self.end());
         self.buffer = RingBuffer::default();
+    }
+}
+
+impl SendHalf {
+    pub fn to_snapshot(&self) -> SendSnapshot {
+        let &Self {
+            ref buffer,
+            start,
+            next,
+            granted,
+            returned,
+            confirmed,
+            fin,
+            // A connector sends nothing before the service has accepted, and the successor chooses the lanes anew.
+            is_open: _,
+            interactive_end: _,
+            short_end: _,
+            lane_return_offset: _,
+            lane_return_count: _,
+        } = self;
+        let unsent_data = buffer.get_range((next - start) as usize, self.unsent()).concat().into();
+        let (has_fin, is_fin_sent) = (fin != Fin::None, fin == Fin::Sent);
+        SendSnapshot { sent: next, unsent_data, has_fin, is_fin_sent, confirmed, granted, returned }
+    }
+
+    pub fn from_snapshot(snapshot: &SendSnapshot) -> Result<Self, SnapshotError> {
+        let &SendSnapshot { sent, ref unsent_data, has_fin, is_fin_sent, confirmed, granted, returned } = snapshot;
+        let size = unsent_data.len();
+        let has_credit = granted.checked_sub(returned).is_some_and(|limit| sent.saturating_add(size as u64) <= limit);
+        validate_part("send buffer", &[sent], has_credit && (!is_fin_sent || (has_fin && size == 0)))?;
+        let mut half = Self { start: sent, next: sent, is_open: true, granted, returned, ..Self::default() };
+        half.stage(unsent_data, size);
+        half.commit(size, size <= crate::wire::CELL_SIZE);
+        half.fin = match (has_fin, is_fin_sent) {
+            (false, _) => Fin::None,
+            (true, false) => Fin::Pending,
+            (true, true) => Fin::Sent,
+        };
+        half.apply_confirmation(confirmed).map_err(|_| SnapshotError::Invalid("confirmed offset"))?;
+        Ok(half)
     }
 }

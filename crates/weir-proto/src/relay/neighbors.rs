@@ -349,6 +349,7 @@ impl Relay {
             // The `Close` of an unused link can overtake the `Destroy` of its last circuit.
             (Role::Client, CloseReason::Idle) if is_remote => Reason::Finished,
             (Role::Client, _) => Reason::ClientLinkLost,
+            (Role::Connector, CloseReason::Restarting) => Reason::ConnectorRestarting,
             (Role::Connector, _) => Reason::ConnectorLinkLost,
             (Role::Relay, _) if link.is_welcomed() => Reason::RelayLinkLost,
             (Role::Relay, _) => Reason::RelayUnreachable,
@@ -387,7 +388,7 @@ impl Relay {
         if neighbor.link.is_some() {
             // Nothing is dialed while there is a link, so no later event would clear this.
             (neighbor.is_down, neighbor.silent_since, neighbor.loss) = (false, None, None);
-        } else if reason != CloseReason::Idle {
+        } else if !matches!(reason, CloseReason::Idle | CloseReason::Restarting) {
             let waited = if closed.is_connected() { closed.get_ping_age(now) } else { now - closed.created_at() };
             let is_silent = reason == CloseReason::Silent || waited >= MIN_SILENT_PING_AGE;
             if !std::mem::replace(&mut neighbor.is_down, true) {

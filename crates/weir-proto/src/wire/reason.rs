@@ -58,6 +58,8 @@ pub enum CloseReason {
     Shutdown,
     #[error("the peer gave a reason that only a later release of Weir knows")]
     Unknown,
+    #[error("the connector has handed its sessions to a new process")]
+    Restarting,
 }
 
 /// Why a circuit is destroyed, or a stream is interrupted, refused or reset.
@@ -136,6 +138,8 @@ pub enum Reason {
     OpenWithdrawn,
     #[error("the connector may not reach the host's address")]
     AddressNotAllowed,
+    #[error("the connector has handed the stream to a new process")]
+    ConnectorRestarting,
 }
 
 impl Reason {
@@ -202,6 +206,7 @@ impl Reason {
             Self::ConnectorSilent => "connector_silent",
             Self::ClientRestarted => "client_restarted",
             Self::Evicted => "evicted",
+            Self::ConnectorRestarting => "connector_restarting",
         }
     }
 }

@@ -211,14 +211,8 @@ fn page_leads_from_nothing_to_a_network_and_maintains_it() {
     let mut stream = deployment.open_stream().unwrap();
     for step in maintenance_steps {
         println!("{}", step.text);
-        // A connector's restart is the one step that ends its streams.
-        if step.text.contains("restart weir-connector") {
-            assert_response(stream);
-            deployment.run_step(step);
-        } else {
-            deployment.run_step(step);
-            assert_response(stream);
-        }
+        deployment.run_step(step);
+        assert_response(stream);
         if step.text.contains("psql")
             && let Some(command) = step.text.trim_end().strip_suffix(" weir")
         {
@@ -233,6 +227,7 @@ fn page_leads_from_nothing_to_a_network_and_maintains_it() {
     assert_reset(&mut stream);
     assert_eq!(deployment.open_stream().err(), Some(NOT_ALLOWED));
     deployment.run_script("york-1", "root", "grep services_reloaded /var/log/weir/connector.jsonl");
+    deployment.run_script("york-1", "root", "grep handed_over /var/log/weir/connector.jsonl");
     let script = "echo 'ssh = 22' >> /etc/weir/weir.toml; ! systemctl reload weir-connector";
     assert!(deployment.run_script("york-1", "root", script).contains("connector.services.ssh = 22"));
 

@@ -17,3 +17,4 @@ mod scenario;
 #[path = "../support/mod.rs"]
 mod support;
 mod tampering_relay;
+mod upgrade;

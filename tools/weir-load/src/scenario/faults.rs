@@ -86,6 +86,7 @@ impl Injector<'_> {
                         node.start()?;
                     }
                 }
+                Action::Upgrade => upgrade_connector(node)?,
                 Action::Pause => {
                     node.pause_process();
                     if wait_for_end() {
@@ -149,6 +150,13 @@ fn stall_node(node: &Node, pattern: &StallPattern, end: Duration, rng: &mut StdR
         thread::sleep(duration);
         node.resume_process();
     }
+}
+
+/// Later faults and samples concern the process that has taken over.
+fn upgrade_connector(node: &Node) -> Result<()> {
+    let output = String::from_utf8(node.run_weir(&["connector", "upgrade"])?)?;
+    let pid = output.split(' ').nth(1).and_then(|pid| pid.parse().ok());
+    node.adopt_process(pid.with_context(|| format!("expected a process id in {output:?}"))?, None)
 }
 
 fn replace_state(node: &Node, disk: Disk, fault_name: &str) -> Result<()> {

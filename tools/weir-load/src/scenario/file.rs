@@ -153,6 +153,8 @@ pub(super) struct Fault {
 pub(super) enum Action {
     Kill,
     Terminate,
+    /// `weir connector upgrade`.
+    Upgrade,
     Pause,
     Stall(#[serde(with = "StallTable")] StallPattern),
     BlackHole,

@@ -289,6 +289,12 @@ impl Network {
                 self.simulation.inject_fault(weir_sim::Fault::Stall(host, pattern, duration))?;
                 continue;
             }
+            if fault.action == Action::Upgrade {
+                self.simulation.inject_fault(weir_sim::Fault::StartSuccessor(host))?;
+                // The time in which a real successor attaches to the relays.
+                self.simulation.schedule_fault(Duration::from_millis(500), weir_sim::Fault::HandOver(host));
+                continue;
+            }
             let Some(added) = fault.get_link().map(str::parse::<LinkConfig>).transpose()? else {
                 self.simulation.inject_fault(match fault.action {
                     Action::Kill => weir_sim::Fault::Crash(host),

@@ -5,7 +5,10 @@
 //! copies: it drops what it has, and appends the rest.
 
 use crate::{
-    endpoint::block_queue::BlockQueue,
+    endpoint::{
+        block_queue::BlockQueue,
+        snapshot::{ChannelSnapshot, SnapshotError, validate_part},
+    },
     wire::{BodyWriter, Signal, Violation, encode_item, get_item_size},
 };
 
@@ -131,6 +134,22 @@ fn check_size(bytes: &[u8]) -> Result<Option<usize>, Violation> {
         Some(size) if size > MAX_SIGNAL_SIZE => Err(Violation::MalformedMessage),
         size => Ok(size),
     }
+}
+
+pub(super) fn capture_channel(sender: &ChannelSender, receiver: &ChannelReceiver) -> ChannelSnapshot {
+    let (&ChannelSender { ref log, acknowledged }, &ChannelReceiver { received, ref partial }) = (sender, receiver);
+    let mut bytes = vec![0; log.len()];
+    log.copy_range(0, &mut bytes);
+    ChannelSnapshot { acknowledged, log: bytes.into(), received, partial_signal: partial.clone().into() }
+}
+
+pub(super) fn restore_channel(snapshot: &ChannelSnapshot) -> Result<(ChannelSender, ChannelReceiver), SnapshotError> {
+    let &ChannelSnapshot { acknowledged, ref log, received, ref partial_signal } = snapshot;
+    let is_partial = check_size(partial_signal).is_ok_and(|size| size.is_none_or(|it| it > partial_signal.len()));
+    validate_part("channel", &[acknowledged, received], is_partial)?;
+    let mut sender = ChannelSender { log: BlockQueue::default(), acknowledged };
+    sender.log.extend(log);
+    Ok((sender, ChannelReceiver { received, partial: partial_signal.to_vec() }))
 }
 
 #[cfg(test)]

@@ -7,7 +7,10 @@ use std::{collections::VecDeque, ops::Range};
 use super::{INTERACTIVE, MIN_LOG_SIZE, Session};
 use crate::{
     Instant,
-    endpoint::{Engine, SessionKey},
+    endpoint::{
+        Engine, SessionKey,
+        snapshot::{SnapshotError, WireValue, validate_part},
+    },
     wire::{Break, Lane, Outcome, Reason, Signal},
 };
 
@@ -33,6 +36,20 @@ pub(super) struct DeferredSignals {
 impl DeferredSignals {
     pub fn is_empty(&self) -> bool {
         self.report.is_none() && !self.has_routing && self.refusals.is_empty()
+    }
+
+    /// The handover's own `Break` replaces a deferred one.
+    pub fn capture_refusals(&self) -> Vec<(u64, u64, WireValue)> {
+        let Self { refusals, report: _, has_routing: _, recent_refusal_count: _ } = self;
+        refusals.iter().map(|(range, reason)| (range.start, range.end, WireValue::encode(reason))).collect()
+    }
+
+    pub fn restore_refusals(refusals: &[(u64, u64, WireValue)]) -> Result<Self, SnapshotError> {
+        let restore_range = |(start, end, reason): &(u64, u64, WireValue)| {
+            validate_part("refusal", &[], start < end && refusals.len() <= MAX_REFUSAL_RANGE_COUNT)?;
+            Ok((*start..*end, reason.decode()?))
+        };
+        Ok(Self { refusals: refusals.iter().map(restore_range).collect::<Result<_, _>>()?, ..Self::default() })
     }
 
     fn add_refusal(&mut self, stream: u64, reason: Reason) {

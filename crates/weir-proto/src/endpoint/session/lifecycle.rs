@@ -9,6 +9,8 @@
 //!                                 Closed <------ select_reset --+--------------------------+
 //! ```
 
+mod snapshot;
+
 use std::time::Duration;
 
 use super::Session;

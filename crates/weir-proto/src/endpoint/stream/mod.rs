@@ -3,6 +3,7 @@
 mod application;
 mod flush;
 mod signals;
+mod snapshot;
 mod timers;
 
 use std::time::Duration;

@@ -10,6 +10,7 @@ mod narrowband;
 mod parking;
 mod roaming;
 mod timing;
+mod upgrade;
 mod worldwide;
 
 use weir_directory::Role;

@@ -1,0 +1,56 @@
+//! Moves a service's socket between the pumps of two processes.
+
+use std::{
+    io,
+    os::fd::{AsRawFd, OwnedFd, RawFd},
+};
+
+use tokio::net::TcpStream;
+use weir_proto::endpoint::{
+    StreamKey,
+    snapshot::{SocketSnapshot, StreamSnapshot},
+};
+
+use super::{Application, ApplicationSocket, Attachment, Owner, PumpContext, StreamPump};
+
+impl StreamPump {
+    /// Returns `None` unless the stream has a TCP socket. The descriptor is valid until the pump is next served.
+    pub fn capture_socket(&self, key: StreamKey) -> Option<(SocketSnapshot, RawFd)> {
+        let Application {
+            connection,
+            addresses,
+            // These follow from the stream's snapshot.
+            owner: _,
+            rate_limited_service: _,
+            sent_offset: _,
+            is_aborted: _,
+            // The successor schedules the socket anew.
+            thread_index: _,
+            waker: _,
+            is_check_due: _,
+            is_interactive_queued: _,
+            is_bulk_queued: _,
+            rate_turns: _,
+        } = &**self.applications.get(&key)?;
+        let ApplicationSocket::Tcp(socket, _) = &connection.socket else { return None };
+        Some((connection.to_snapshot(addresses.map(|it| it.peer)), socket.as_raw_fd()))
+    }
+
+    /// Attaches the socket on the first thread. Nothing is read or written until the pump is served.
+    pub fn restore_socket(
+        &mut self,
+        context: &PumpContext,
+        (key, stream): (StreamKey, &StreamSnapshot),
+        (snapshot, descriptor): (SocketSnapshot, OwnedFd),
+    ) -> io::Result<()> {
+        let socket =
+            ApplicationSocket::with_peer_address(TcpStream::from_std(descriptor.into())?, snapshot.peer_address);
+        let attachment = Attachment::new(socket, Owner { is_open: true, is_connector: true, ..Owner::default() });
+        self.attach(context, key, Attachment { rate_limited_service: stream.service.parse().ok(), ..attachment }, 0);
+        let application = self.applications.get_mut(&key).expect("it has just been attached");
+        application.connection.apply_snapshot(snapshot);
+        application.sent_offset = stream.send.sent + stream.send.unsent_data.len() as u64;
+        (application.is_aborted, application.is_check_due) = (stream.is_aborting, true);
+        Ok(())
+    }
+}

@@ -1,0 +1,154 @@
+//! Converts a connector's session to and from its snapshot.
+
+use super::{Outage, SessionState};
+use crate::{
+    Instant,
+    endpoint::{
+        Engine, SessionKey,
+        session::{
+            Channel, INTERACTIVE, Session,
+            channel::{capture_channel, restore_channel},
+            control::DeferredSignals,
+        },
+        snapshot::{SnapshotError, StateSnapshot, TransportSnapshot, WireValue, validate_part},
+    },
+    wire::{Break, Lane, Signal, Teardown},
+};
+
+impl Engine {
+    pub(crate) fn capture_session(&self, now: Instant, key: SessionKey) -> Option<TransportSnapshot> {
+        let session = self.sessions.get(key)?;
+        let Session {
+            id,
+            streams,
+            next_stream_index,
+            state,
+            lease,
+            channels,
+            deferred,
+            last_break,
+            // These end with the circuits.
+            subflows: _,
+            routing: _,
+            is_routing_pending: _,
+            routing_end: _,
+            is_ack_requested: _,
+            is_peer_hedging: _,
+            has_hedge_won: _,
+            owes_ack: _,
+            ack_hold: _,
+            // The successor derives these from the above, or starts them anew.
+            peer: _,
+            account: _,
+            memory: _,
+            interactive_allowance: _,
+            interactive_queue: _,
+            urgent_end: _,
+            answer_end: _,
+            stream_end: _,
+            signal_end: _,
+            last_end_offset: _,
+            break_allowance: _,
+            bulk_received_at: _,
+            throughput: _,
+            ack_at: _,
+            flush_at: _,
+            requested_at: _,
+            used_at: _,
+            trim_at: _,
+            queued_deadline: _,
+        } = &**session;
+        let capture = |channel: &Channel| {
+            let Channel {
+                sender,
+                receiver,
+                scheduler: _,
+                window: _,
+                carrier: _,
+                stall: _,
+                needs_probe: _,
+                is_blocked: _,
+            } = channel;
+            capture_channel(sender, receiver)
+        };
+        let state = match state {
+            SessionState::Connecting => StateSnapshot::Connecting,
+            SessionState::Active => StateSnapshot::Active,
+            SessionState::Interrupted(outage) | SessionState::Parked(outage) => {
+                let Outage { cause, failed_at, noticed_at: _, answered_at: _ } = outage;
+                let (cause, is_parked) = (WireValue::encode(cause), session.is_parked());
+                StateSnapshot::Outage { cause, age: now - *failed_at, is_parked }
+            }
+            SessionState::Closed(_) => return None,
+        };
+        Some(TransportSnapshot {
+            id: *id,
+            state,
+            lease: lease.duration(),
+            last_break: *last_break,
+            has_unacknowledged_end: session.has_unacknowledged_end(),
+            channels: channels.iter().map(capture).collect(),
+            refusals: deferred.capture_refusals(),
+            next_stream_index: *next_stream_index,
+            streams: streams.values().map(|&stream| self.streams[stream].to_snapshot(now)).collect(),
+        })
+    }
+
+    /// Fills the new session `key`. One that was active is interrupted for `cause`. After an error, the caller drops the
+    /// engine.
+    pub(crate) fn restore_session(
+        &mut self,
+        now: Instant,
+        key: SessionKey,
+        snapshot: &TransportSnapshot,
+        cause: Teardown,
+    ) -> Result<(), SnapshotError> {
+        let TransportSnapshot {
+            id: _,
+            state,
+            lease,
+            last_break,
+            has_unacknowledged_end,
+            channels,
+            refusals,
+            next_stream_index,
+            streams,
+        } = snapshot;
+        validate_part("number of lanes", &[], channels.len() == Lane::ALL.len())?;
+        let indexes = streams.iter().map(|stream| stream.index).chain([*next_stream_index]);
+        validate_part("stream index", &[], indexes.is_sorted_by(|first, second| first < second))?;
+        let session = &mut self.sessions[key];
+        for (channel, snapshot) in session.channels.iter_mut().zip(channels) {
+            (channel.sender, channel.receiver) = restore_channel(snapshot)?;
+        }
+        let size = session.count_excess_bytes(Lane::Interactive, 0);
+        session.memory.try_resize_above(size, 0).then_some(()).ok_or(SnapshotError::BufferLimit)?;
+        // An application may be waiting for any part of the log.
+        let end = session.channels[INTERACTIVE].sender.end();
+        (session.urgent_end, session.signal_end) = (end, end);
+        session.last_end_offset = if *has_unacknowledged_end { end } else { 0 };
+        session.deferred = DeferredSignals::restore_refusals(refusals)?;
+        (session.lease, session.last_break) = ((*lease).into(), *last_break);
+        let create_outage = |cause, failed_at| Outage { cause, failed_at, noticed_at: now, answered_at: Instant::ZERO };
+        session.state = match state {
+            StateSnapshot::Connecting => SessionState::Connecting,
+            StateSnapshot::Active => SessionState::Interrupted(create_outage(cause.clone(), now)),
+            StateSnapshot::Outage { cause, age, is_parked } => {
+                let create_state = if *is_parked { SessionState::Parked } else { SessionState::Interrupted };
+                create_state(create_outage(cause.decode()?, now - *age))
+            }
+        };
+        streams.iter().try_for_each(|stream| self.restore_stream(now, key, stream))?;
+        let session = &mut self.sessions[key];
+        session.next_stream_index = *next_stream_index;
+        if *state == StateSnapshot::Active && !streams.is_empty() {
+            // The client reports the same break under the same number, so neither end logs it twice.
+            let (number, stream_limit) = (last_break.0.saturating_add(1), *next_stream_index);
+            session.last_break = (number, stream_limit);
+            let report = Break { number, subflow: u32::MAX, stream_limit, cause: cause.clone() };
+            session.push_report(&Signal::Break(Box::new(report)));
+            self.get_stream_keys(key).into_iter().for_each(|stream| self.interrupt_stream(now, stream, &cause));
+        }
+        Ok(())
+    }
+}

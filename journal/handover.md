@@ -1,0 +1,28 @@
+# Handing a connector's streams to a new process
+
+## Problem
+
+A connector's restart reset every stream that outlasted its drain: 8,104 of 8,104 when a site's two connectors were upgraded in turn. A replica cannot help, because a stream's socket to its service is in the process. Leases had already made a session independent of its circuits, so only the state and the sockets had to move.
+
+## Design
+
+**What moves.** Offsets, credit, the channels' logs, unsent and undelivered bytes, the token, and the age of an outage. Timers, windows, lanes and estimates start anew, as after any outage. The types in `endpoint/snapshot.rs` are the format, and the conversions destructure the engine's structs exhaustively, so a new field does not compile until it is stored or declared derived. The logs hold encoded signals, so a snapshot is tied to its protocol version.
+
+**How the process is replaced.** Only the chosen option was built. The others were rejected by reasoning, and have no numbers.
+
+| Option | Why not |
+|---|---|
+| `exec` in place, after a trial run of the new binary | The simplest, and it keeps the process id. But start, directory load and dials fall inside the pause, relays report the connector as lost, and a crash after the trial has no way back |
+| systemd's descriptor store, on `systemctl restart` | The old process is gone before the new one has proved anything, and SIGTERM does not say whether a start follows |
+| A child takes over, and tells systemd `MAINPID=` | Any other supervisor, and a container, takes the old process's exit for the connector's and loses every stream |
+| A child takes over, and the first process stays as a monitor | Chosen. It needs nothing from the supervisor. It costs one idle process, and SIGSTOP and `/proc` need the other id |
+
+**The standby.** The successor attaches to its predecessor's relays before anything stops. A relay gives new circuits to a connector's newest link, so those wait in the standby's handshake queue, and fall back to the old link if it dies. No relay ever loses the connector, so the reset rule needs no exception and the client has no code for upgrades. The announcement is a close reason, which keeps clients from blaming the last relay.
+
+**Exactly once.** Capturing changes nothing, and the successor does no I/O on a socket before it has `Commit`. The predecessor holds all its workers' locks from before the capture, and after writing `Commit` never runs one again. A failed write cannot have delivered the frame, so it may continue. Nothing is on disk that a later process could read again. Each socket has a linger time of zero, so whichever process closes it last resets it.
+
+**A revocation.** The successor does not take over with an older directory than the predecessor's, and enforces its own if that is newer.
+
+**Pending connects.** The service has been given no byte, so the successor connects again. Waiting for them would add their timeout to everyone's pause. The service may see one empty connection, as it may for a withdrawn open.
+
+**`reload` and `restart`.** Adding a service should not break every circuit, so `reload` replaces the process only if the binary or a fixed setting has changed. `restart` stays a stop and a start, which a changed unit needs.

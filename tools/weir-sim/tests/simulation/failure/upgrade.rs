@@ -1,0 +1,177 @@
+//! A connector's upgrade keeps its streams, whatever state they are in.
+
+use std::time::Duration;
+
+use weir_directory::{AdmissionError, Role};
+use weir_proto::{
+    endpoint::{
+        ReportKind,
+        snapshot::{PhaseSnapshot, Snapshot, StateSnapshot},
+    },
+    wire::{Outcome, Reason},
+};
+use weir_sim::{
+    Application, Direction, FIRST_UPGRADE_SEED, Fault, HostId, Simulation, Source, StreamPlan, explore_seeds,
+};
+
+use crate::support::*;
+
+const ATTACH_TIME: Duration = millis(100);
+
+fn get_connector(simulation: &Simulation) -> HostId {
+    simulation.topology().select_hosts(Role::Connector)[0]
+}
+
+fn upgrade_connector(simulation: &mut Simulation, connector: HostId) -> TestResult {
+    simulation.inject_fault(Fault::StartSuccessor(connector))?;
+    simulation.run_for(ATTACH_TIME)?;
+    simulation.inject_fault(Fault::HandOver(connector))
+}
+
+/// Adds keystrokes, transfers, half-closed and stalled streams, a slow accept, and opens that cross the upgrades.
+fn add_mixed_streams(simulation: &mut Simulation, client: HostId) {
+    let stall = |source: Source| Application { stall: Duration::ZERO..seconds(6), ..source.into() };
+    let (download, upload) = (StreamPlan::download(client, 0, 3 << 20), StreamPlan::upload(client, 0, 1 << 20));
+    let echo = StreamPlan::keystrokes(client, 0, millis(20), 300);
+    let plans = [
+        StreamPlan { client: stall(Source::Bytes(0)), ..download.clone() },
+        StreamPlan { service: stall(Source::Bytes(0)), ..upload.clone() },
+        StreamPlan { accept_delay: millis(1500), is_optimistic: true, isolation_key: 1, ..echo.clone() },
+        download,
+        upload,
+        echo,
+    ];
+    plans.into_iter().for_each(|plan| _ = simulation.add_stream(plan));
+    for index in 0..40 {
+        let plan = StreamPlan::new(client, 0, Source::Bytes(300), Source::Bytes(5000));
+        let (start_delay, isolation_key) = (millis(70 * index), index % 4);
+        simulation.add_stream(StreamPlan { start_delay, isolation_key, is_optimistic: index % 2 == 0, ..plan });
+    }
+}
+
+#[test]
+fn every_stream_completes_through_two_upgrades_with_and_without_a_replica() -> TestResult {
+    for seed in 0..12 {
+        let mut topology = create_strict_topology(3 + seed as usize % 4);
+        topology.connector_config.worker_count = 1 + seed as u8 % 3;
+        topology.has_controller = seed % 3 > 0;
+        if seed % 2 == 1 {
+            topology.add_connector(0, 0);
+        }
+        let (mut simulation, client) = start_simulation(topology, seed)?;
+        simulation.run_for(seconds(6))?;
+        add_mixed_streams(&mut simulation, client);
+        for _ in 0..2 {
+            simulation.run_for(millis(150 + 67 * seed))?;
+            for connector in simulation.topology().select_hosts(Role::Connector) {
+                upgrade_connector(&mut simulation, connector)?;
+            }
+        }
+        simulation.run_until_idle(seconds(60))?;
+        assert!(simulation.streams().iter().all(|stream| stream.is_complete()), "seed {seed}");
+    }
+    Ok(())
+}
+
+#[test]
+fn keystrokes_pause_for_one_build_and_each_end_reports_one_break() -> TestResult {
+    let (mut simulation, client) = start_simulation(create_topology(6), 1)?;
+    let (handle, connector) =
+        (simulation.add_stream(StreamPlan::keystrokes(client, 0, millis(20), 400)), get_connector(&simulation));
+    simulation.run_for(seconds(4))?;
+    simulation.reset_latencies(handle);
+    upgrade_connector(&mut simulation, connector)?;
+    simulation.run_until_idle(seconds(30))?;
+    let stream = simulation.get_stream(handle);
+    let (median, longest) = (stream.latency_micros.value_at_quantile(0.5), stream.latency_micros.max());
+    assert!(longest < 8 * median, "a keystroke took {longest} us, and the median {median} us");
+    for end in stream.client.iter().chain(&stream.service) {
+        let causes =
+            end.select_reports(ReportKind::Interrupted).map(|(_, report)| report.cause.clone().unwrap().reason);
+        assert_eq!(Vec::from_iter(causes), [Reason::ConnectorRestarting]);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_successor_that_is_killed_interrupts_no_stream() -> TestResult {
+    let (mut simulation, client) = start_simulation(create_topology(6), 1)?;
+    let connector = get_connector(&simulation);
+    add_mixed_streams(&mut simulation, client);
+    simulation.schedule_fault(seconds(1), Fault::StartSuccessor(connector));
+    simulation.schedule_fault(seconds(2), Fault::KillSuccessor(connector));
+    simulation.run_for(seconds(3))?;
+    simulation.run_until_idle(seconds(60))?;
+    assert!(simulation.streams().iter().all(|stream| stream.is_complete()));
+    let mut ends = simulation.streams().iter().flat_map(|stream| &stream.client);
+    assert!(ends.all(|end| end.select_reports(ReportKind::Interrupted).count() == 0));
+    Ok(())
+}
+
+#[test]
+fn a_parked_session_keeps_the_rest_of_its_lease() -> TestResult {
+    for is_back_in_time in [true, false] {
+        let mut topology = create_topology(6);
+        topology.connector_config.roaming_timeout = Some(seconds(60));
+        let (mut simulation, client) = start_simulation(topology, 1)?;
+        let connector = get_connector(&simulation);
+        let handle = simulation.add_stream(StreamPlan::download(client, 0, 30 << 20));
+        simulation.run_for(seconds(1))?;
+        let failed_at = simulation.now();
+        simulation.inject_fault(Fault::Cut(client, Direction::Both))?;
+        simulation.run_for(seconds(40))?;
+        upgrade_connector(&mut simulation, connector)?;
+        assert_eq!(simulation.get_connector(connector).unwrap().get_parking_statistics().stream_count, 1);
+        simulation.run_for(seconds(if is_back_in_time { 5 } else { 40 }))?;
+        simulation.inject_fault(Fault::Recover(client))?;
+        simulation.run_until_idle(seconds(120))?;
+        let (stream, service) =
+            (simulation.get_stream(handle), simulation.get_stream(handle).service.as_ref().unwrap());
+        assert_eq!(stream.is_complete(), is_back_in_time);
+        assert_eq!(service.select_reports(ReportKind::Interrupted).count(), 1);
+        if !is_back_in_time {
+            assert_eq!(service.outcome, Some(Outcome::Reset(Reason::LeaseExpired)));
+            assert!((seconds(60)..seconds(63)).contains(&(service.closed_at.unwrap() - failed_at)));
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_revocation_at_any_time_of_the_handover_cuts_the_streams() -> TestResult {
+    for delay_ms in [0, 50, 90, 95, 98, 99, 100, 110] {
+        let (mut simulation, client) = start_simulation(create_topology(6), delay_ms)?;
+        let connector = get_connector(&simulation);
+        let handle = simulation.add_stream(StreamPlan::keystrokes(client, 0, millis(20), 10_000));
+        simulation.run_for(seconds(1))?;
+        // Only the connector can then end the service's connection.
+        simulation.inject_fault(Fault::Cut(client, Direction::Both))?;
+        simulation.schedule_fault(millis(delay_ms), Fault::Revoke(client));
+        upgrade_connector(&mut simulation, connector)?;
+        simulation.run_for(seconds(4))?;
+        let outcome = simulation.get_stream(handle).service.as_ref().unwrap().outcome;
+        assert_eq!(outcome, Some(Outcome::Reset(Reason::Refused(AdmissionError::Revoked))), "{delay_ms}");
+    }
+    Ok(())
+}
+
+#[test]
+fn random_scenarios_with_upgrades_keep_every_promise() {
+    let (summary, failures) = explore_seeds(FIRST_UPGRADE_SEED..FIRST_UPGRADE_SEED + 60, 2);
+    assert_eq!(failures, []);
+    assert!(summary.resumed_count > 60, "{summary:?}");
+}
+
+/// A release must read what each earlier one writes, so the sample never changes.
+#[test]
+fn the_sample_of_format_1_decodes() {
+    let bytes = include_bytes!("snapshot-format-1.bin");
+    let snapshot = Snapshot::decode(bytes).unwrap();
+    assert_eq!((snapshot.protocol_version, snapshot.encode().as_slice()), (3, &bytes[..]));
+    let [first, second] = [0, 1].map(|index| &snapshot.sessions[index].transport);
+    assert!(matches!((&first.state, &second.state), (StateSnapshot::Active, StateSnapshot::Outage { .. })));
+    assert!(matches!(first.streams[1].phase, PhaseSnapshot::Opening { .. }));
+    assert_eq!(first.streams[1].receive.parts[0].1.len(), 300);
+    let socket = first.streams[0].socket.unwrap();
+    assert_eq!((socket.peer_address, socket.has_sent_fin), ("10.0.0.5:22".parse().ok(), true));
+}
