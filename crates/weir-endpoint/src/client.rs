@@ -32,6 +32,7 @@ use crate::{
     Event, InputFilter, SocketAdapter, Stream, StreamError,
     connector_checks::ConnectorChecks,
     endpoint::{Endpoint, SHUTDOWN_POLL_INTERVAL, flush_resets},
+    measurements::{Measurement, Measurements},
     process_files::ProcessFiles,
     pump::{ApplicationSocket, Attachment, Owner, PumpContext},
     regions::track_regions,
@@ -154,6 +155,8 @@ pub struct ClientStatus {
     pub credential: Credential,
     pub directory_version: u64,
     pub streams: Vec<StreamReport>,
+    /// Each site's newest conclusive one, newest first.
+    pub measurements: Vec<Measurement>,
     pub dial_mode: Option<Mode>,
     pub last_dial_error: Option<DialError>,
 }
@@ -228,6 +231,7 @@ impl Client {
             _account_lease: account_lease,
             pings: HashMap::new(),
             next_ping_id: 0,
+            measurements: Measurements::default(),
             lookups: VecDeque::new(),
             is_draining: false,
             was_online: true,
@@ -452,6 +456,15 @@ impl Client {
         receiver.await.unwrap_or(Err(Reason::Draining))
     }
 
+    /// Measures for 2 to 6 s what limits the traffic of each session, or of those to `site`. It adds no load.
+    pub async fn measure_paths(&self, site: Option<Name>) -> Vec<Measurement> {
+        let (sender, receiver) = oneshot::channel();
+        self.handle.send(move |worker| {
+            worker.measurements.start_request(worker.endpoint.context.clock.now(), &worker.endpoint.node, site, sender);
+        });
+        receiver.await.unwrap_or_default()
+    }
+
     /// Follows the interruptions, resumptions, resets and refusals of all streams, starting with the most recent ones.
     pub async fn subscribe(&self) -> mpsc::Receiver<Event> {
         self.call(|worker| worker.endpoint.context.reporter.subscribe()).await
@@ -565,6 +578,7 @@ struct ClientWorker {
     groups: watch::Sender<Vec<GroupId>>,
     pings: HashMap<u64, oneshot::Sender<PingResult>>,
     next_ping_id: u64,
+    measurements: Measurements,
     /// The callers of `fetch_directory`, in the order of their start times.
     lookups: VecDeque<(Instant, oneshot::Sender<Result<(), Reason>>)>,
     is_draining: bool,
@@ -623,6 +637,7 @@ impl ClientWorker {
             credential: state.identity.borrow().credential().clone(),
             directory_version: node.directory().version(),
             streams,
+            measurements: self.measurements.list_recent(now),
             dial_mode: dialer.get_mode(),
             last_dial_error: driver.last_dial_error().cloned(),
         }
@@ -729,13 +744,17 @@ impl Worker for ClientWorker {
         while let Some((id, result)) = self.endpoint.node.poll_ping() {
             self.pings.remove(&id).into_iter().for_each(|sender| drop(sender.send(result.clone())));
         }
+        let Endpoint { node, context, .. } = &mut self.endpoint;
+        let now = context.clock.now();
+        context.reporter.refusals.drain(..).for_each(|report| self.measurements.record_refusal(now, report));
+        self.measurements.advance(now, node);
         self.synchronize_state();
         self.update_polling_task();
         has_more || self.endpoint.node.links().action_count() > 0
     }
 
     fn next_deadline(&self) -> Instant {
-        self.endpoint.next_deadline()
+        self.endpoint.next_deadline().min(self.measurements.next_deadline())
     }
 
     fn poll_ready(&self, context: &Context<'_>) -> bool {

@@ -67,6 +67,8 @@ pub(crate) struct Reporter {
     pub is_auditing: bool,
     /// By event name.
     pub counts: BTreeMap<&'static str, u64>,
+    /// A client's refusals, until its worker takes them at the end of the round.
+    pub refusals: Vec<StreamReport>,
     subscribers: Vec<mpsc::Sender<Event>>,
     history: VecDeque<Event>,
 }
@@ -117,6 +119,7 @@ impl Reporter {
             log_report!(module_path!());
         }
         if !self.is_auditing {
+            self.refusals.extend((report.kind == ReportKind::Refused).then(|| report.clone()));
             let event = Event::from(report);
             self.subscribers.retain(|subscriber| subscriber.try_send(event.clone()).is_ok());
             if self.history.len() == HISTORY_LENGTH {

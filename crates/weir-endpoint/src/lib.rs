@@ -22,6 +22,7 @@ mod connector;
 mod connector_checks;
 mod endpoint;
 mod events;
+mod measurements;
 mod metrics;
 mod process_files;
 mod pump;
@@ -35,6 +36,7 @@ pub use connector::{Connector, ConnectorOptions};
 #[cfg(target_os = "linux")]
 pub use connector::{DirectoryState, HandoverCounts, HandoverError, StoppedConnector};
 pub use events::{AUDIT_LOG_TARGET, Event};
+pub use measurements::Measurement;
 pub use pump::{InputFilter, SocketAdapter, Verdict};
 pub use stream::{Stream, StreamError};
 pub use targets::{AllowedNetwork, Target, TargetSettings};

@@ -124,6 +124,7 @@ fn run_command(CommandLine { config: config_path, command }: CommandLine) -> Res
                 client_config: config.client.to_client_config(),
                 allowed_hosts: config.client.local.allowed_hosts,
                 forwards: config.client.local.forwards,
+                log_file: config.log.file,
             };
             return run_single_threaded(async { Ok(weir_local::run_command(command, context).await) });
         }

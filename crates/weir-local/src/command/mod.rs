@@ -1,6 +1,8 @@
 //! The commands that a technician runs. Each is a caller of the control API.
 
+mod address;
 mod breaks;
+mod bundle;
 mod connect;
 mod output;
 mod read_ahead;
@@ -10,6 +12,7 @@ use std::{
     collections::BTreeMap,
     io::{self, Write},
     net::{Ipv4Addr, SocketAddr},
+    path::PathBuf,
     process::ExitCode,
     sync::Arc,
 };
@@ -49,7 +52,8 @@ pub enum Command {
     },
     /// Measure the round trip to each hop of the path to a service
     Ping {
-        /// NAME, NAME.weir or one of the service's hosts, each optionally with :PORT
+        /// NAME, NAME.weir or one of the service's hosts, each optionally with :PORT, or a URL
+        #[arg(value_parser = address::parse_address)]
         service: Destination,
         /// Print JSON
         #[arg(long)]
@@ -57,10 +61,14 @@ pub enum Command {
     },
     /// Print the running client's recent and new stream events as JSON lines
     Events,
-    /// Say what is wrong and what to do
+    /// Say what is wrong and what to do, and what limits a transfer that is running
     Doctor {
-        /// The service to check
+        /// The service to check, or a URL
+        #[arg(value_parser = address::parse_address)]
         service: Option<Destination>,
+        /// Also write a new file for the help desk, which has no key, token or password
+        #[arg(long, value_name = "FILE")]
+        bundle: Option<PathBuf>,
         /// Print JSON
         #[arg(long)]
         json: bool,
@@ -75,6 +83,8 @@ pub struct CommandContext {
     pub allowed_hosts: Vec<String>,
     /// The configured forwards, which `doctor` checks. The embedded client does not serve them.
     pub forwards: BTreeMap<Destination, SocketAddr>,
+    /// Its end goes into a support bundle.
+    pub log_file: Option<PathBuf>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -83,6 +93,8 @@ enum CommandError {
     Control(#[from] ControlError),
     #[error("cannot listen on loopback for the embedded client: {0}")]
     Listen(io::Error),
+    #[error("cannot write the bundle {}: {}", .0.display(), .1)]
+    Bundle(PathBuf, io::Error),
     #[error("cannot read standard input: {0}")]
     Input(io::Error),
     #[error("cannot write standard output: {0}")]
@@ -164,28 +176,46 @@ impl CommandRun {
                 }
                 return Err(CommandError::EventsEnded);
             }
-            Command::Doctor { service, json } => {
-                let request = async { Ok(self.locate_or_start_client().await?.get_diagnosis(service.as_ref()).await?) };
-                let mut diagnosis = match request.await {
-                    Ok(diagnosis) | Err(CommandError::Control(ControlError::Failed(diagnosis))) => diagnosis,
-                    Err(error) => return Err(error),
-                };
-                // The variable may be meant for other programs, so it is no failure while the relays answer.
-                if let Some(note) = self.context.dialer.get_ignored_proxy_variable().map(Diagnosis::for_invalid_proxy)
-                    && note.code != diagnosis.code
-                {
-                    diagnosis = diagnosis.append(&note);
-                }
-                print_value(&diagnosis, json, |diagnosis| format!("{}\n", diagnosis.message))?;
-                diagnosis.is_ok()
-            }
+            Command::Doctor { service, bundle, json } => self.run_doctor(service, bundle, json).await?,
         };
         Ok(if is_success { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     }
 
+    /// Returns whether nothing is wrong.
+    async fn run_doctor(
+        &mut self,
+        service: Option<Destination>,
+        bundle_path: Option<PathBuf>,
+        is_json: bool,
+    ) -> Result<bool, CommandError> {
+        if let Some(path) = bundle_path.as_ref().filter(|path| path.symlink_metadata().is_ok()) {
+            return Err(CommandError::Bundle(path.clone(), io::ErrorKind::AlreadyExists.into()));
+        }
+        let mut control = None;
+        let request =
+            async { Ok(control.insert(self.locate_or_start_client().await?).get_diagnosis(service.as_ref()).await?) };
+        let mut diagnosis = match request.await {
+            Ok(diagnosis) | Err(CommandError::Control(ControlError::Failed(diagnosis))) => diagnosis,
+            Err(error) => return Err(error),
+        };
+        // The variable may be meant for other programs, so it is no failure while the relays answer.
+        if let Some(note) = self.context.dialer.get_ignored_proxy_variable().map(Diagnosis::for_invalid_proxy)
+            && note.code != diagnosis.code
+        {
+            diagnosis = diagnosis.append(&note);
+        }
+        print_value(&diagnosis, is_json, output::format_diagnosis)?;
+        if let Some(path) = bundle_path {
+            let result = bundle::write_bundle(&path, &self.context, control.as_ref(), &diagnosis).await;
+            result.map_err(|error| CommandError::Bundle(path.clone(), error))?;
+            let _ = writeln!(io::stderr(), "Wrote the support bundle {}.", path.display());
+        }
+        Ok(diagnosis.is_ok())
+    }
+
     /// An embedded client serves the control API too, with a token that stays in this process.
     async fn locate_or_start_client(&mut self) -> Result<ControlClient, CommandError> {
-        let CommandContext { state_directory, dialer, client_config, allowed_hosts, forwards } = &self.context;
+        let CommandContext { state_directory, dialer, client_config, allowed_hosts, forwards, .. } = &self.context;
         match ControlClient::locate(state_directory) {
             Err(ControlError::NotRunning) => {}
             result => return Ok(result?),

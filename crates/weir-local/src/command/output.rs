@@ -2,10 +2,14 @@
 
 use std::time::{Duration, UNIX_EPOCH};
 
-use crate::control::{PathStatus, Ping, Status, StreamStatus};
+use weir_directory::diagnosis::PathDiagnosis;
+use weir_endpoint::Measurement;
+
+use crate::control::{Diagnosis, PathStatus, Ping, Status, StreamStatus};
 
 /// A longer table would push the connection's state off the screen.
 const MAX_ROW_COUNT: usize = 10;
+const NO_MEASUREMENT: &str = "No transfer has lasted long enough to tell what limits the rate.";
 
 pub fn format_status(status: &Status, lists_all: bool) -> String {
     let state = match (&status.problem, status.dial_mode) {
@@ -63,6 +67,10 @@ pub fn format_status(status: &Status, lists_all: bool) -> String {
         format_table(["LISTENER", "ADDRESS"], proxies.chain(forwards)),
         format_table(["RELAY", "STATE", "RTT"], relays),
         summarize(status.sites.len(), "sessions").or_else(|| format_table(["SITE", "STATE", "PATH"], paths)),
+        match &status.measurements[..] {
+            [] => (!status.streams.is_empty()).then(|| format!("{NO_MEASUREMENT}\n")),
+            all => Some(format_measurements(if lists_all { all } else { &all[..1] }.iter())),
+        },
         summarize(status.streams.len(), "streams")
             .or_else(|| format_table(["STREAM", "SERVICE", "STATE", "SENT", "CONFIRMED", "RECEIVED", "AGE"], streams)),
         summarize(status.services.len(), "services").or_else(|| format_table(["SERVICE", "ADDRESS"], services)),
@@ -83,6 +91,22 @@ fn format_stream_state(stream: &StreamStatus) -> String {
         None if stream.interrupted => "interrupted".into(),
         None => "open".into(),
     }
+}
+
+/// Of the inconclusive measurements it shows one, if it is the first.
+pub fn format_diagnosis(Diagnosis { message, measurements, .. }: &Diagnosis) -> String {
+    let shown = measurements.iter().enumerate().filter(|(index, it)| *index == 0 || it.diagnosis.is_conclusive());
+    let separator = if measurements.is_empty() { "" } else { "\n" };
+    format!("{message}\n{separator}{}", format_measurements(shown.map(|(_, measurement)| measurement)))
+}
+
+fn format_measurements<'a>(measurements: impl Iterator<Item = &'a Measurement>) -> String {
+    let format_measurement = |Measurement { site, age_ms, verdict, diagnosis, .. }: &Measurement| {
+        let age = if *age_ms < 1000 { "now".into() } else { format!("{} ago", format_seconds(*age_ms)) };
+        let table = format_table(PathDiagnosis::TABLE_HEADER, diagnosis.format_rows().into_iter());
+        format!("Site {site}, {age}: {verdict}\n{}", table.unwrap_or_default())
+    };
+    measurements.map(format_measurement).collect::<Vec<_>>().join("\n")
 }
 
 /// Rounds down to whole seconds.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use weir_directory::{DOMAIN_SUFFIX, HostEntry, Name, UnixSeconds, path::Path};
-use weir_endpoint::{Client, ClientStatus, Event, ReportKind};
+use weir_endpoint::{Client, ClientStatus, Event, Measurement, ReportKind};
 use weir_transport::Mode;
 
 use crate::{
@@ -64,6 +64,9 @@ pub struct Status {
     pub relays: Vec<RelayStatus>,
     pub sites: Vec<SiteStatus>,
     pub streams: Vec<StreamStatus>,
+    /// Of each site's newest transfer that lasted long enough, newest first.
+    #[serde(default)]
+    pub measurements: Vec<Measurement>,
     /// Those that the policy allows.
     pub services: Vec<ServiceStatus>,
 }
@@ -136,7 +139,8 @@ pub struct Hop {
 impl Status {
     pub(super) fn new(client: &Client, observation: Observation, listeners: ListenAddresses) -> Self {
         let problem = observation.diagnose_connection(client);
-        let ClientStatus { snapshot, credential, directory_version, streams, dial_mode, .. } = observation.status;
+        let ClientStatus { snapshot, credential, directory_version, streams, dial_mode, measurements, .. } =
+            observation.status;
         let convert_path = |Path { relays, connector, .. }| PathStatus { relays, connector };
         let relays = snapshot.links.into_iter().map(|link| RelayStatus {
             name: link.relay,
@@ -180,6 +184,7 @@ impl Status {
             relays: relays.collect(),
             sites: sites.collect(),
             streams: streams.collect(),
+            measurements,
             services: snapshot.services.into_iter().map(convert_service).collect(),
         }
     }

@@ -173,7 +173,8 @@ impl ControlServer {
                 let service =
                     OptionFuture::from(destination.as_ref().map(|it| gateway.resolve_current_service(it))).await;
                 let forwards: Vec<_> = self.list_addresses().await.forwards.into_keys().collect();
-                create_json_response(StatusCode::OK, &diagnose_client(client, service.transpose()?, &forwards).await)
+                let target = service.transpose()?.zip(destination);
+                create_json_response(StatusCode::OK, &diagnose_client(client, target, &forwards).await)
             }
             (&Method::PUT, FORWARD_PATH, Some(destination)) if let Some(forwards) = forwards => {
                 let Some(Ok(address)) = uri.query().map(str::parse) else {

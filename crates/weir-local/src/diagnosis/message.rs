@@ -4,7 +4,7 @@ use std::{fmt::Display, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use weir_directory::{AdmissionError, Destination, Name, PortError};
-use weir_endpoint::{Reason, StartError, StreamError, StreamReport};
+use weir_endpoint::{Measurement, Reason, StartError, StreamError, StreamReport};
 use weir_transport::{
     DialError, FIRST_LOGIN_RETRY_DELAY, HandshakeError, Interception, LOGIN_RETRY_INTERVAL, PROXY_LOGIN_FILE,
 };
@@ -25,6 +25,9 @@ pub struct Diagnosis {
     /// How many bytes of a complete stream the client has written to the application.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub received_offset: Option<u64>,
+    /// From `weir doctor`, if it has found no problem.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub measurements: Vec<Measurement>,
 }
 
 impl Diagnosis {
@@ -39,6 +42,7 @@ impl Diagnosis {
             message: message.as_ref().replace(char::is_control, "\u{fffd}"),
             confirmed_offset: None,
             received_offset: None,
+            measurements: Vec::new(),
         }
     }
 
@@ -47,13 +51,30 @@ impl Diagnosis {
         Self { message: format!("{} {}", self.message, other.message), ..self }
     }
 
-    pub(crate) fn for_success(identity: &Name, services: &[Name]) -> Self {
+    pub(crate) fn for_success(identity: &Name, services: &[Name], measurements: Vec<Measurement>) -> Self {
         let detail = match services {
             [] => "; run `weir doctor SERVICE` to check a service".into(),
             [service] => format!(", and {service} accepts connections"),
             _ => format!(", and {} services accept connections", services.len()),
         };
-        Self::new(OK_CODE, format!("No problem found: {identity} is connected{detail}."))
+        // The limit of a transfer may be the problem that the user has.
+        let prefix = if measurements.iter().any(|it| it.diagnosis.is_conclusive()) { "" } else { "No problem found: " };
+        Self { measurements, ..Self::new(OK_CODE, format!("{prefix}{identity} is connected{detail}.")) }
+    }
+
+    pub(crate) fn for_denial(service: &Name, allowed_groups: &[&str], identity: &Name, groups: &[&str]) -> Self {
+        let format_groups = |groups: &[&str]| match groups {
+            [] => "no group".into(),
+            [group] => format!("the group {group}"),
+            _ => format!("the groups {}", groups.join(", ")),
+        };
+        let message = format!(
+            "Access to {service} is denied by the policy, which allows it to {}, while {identity} is in {}; ask your \
+             administrator for access.",
+            format_groups(allowed_groups),
+            format_groups(groups)
+        );
+        Self::new(Reason::Denied.code(), message)
     }
 
     pub(crate) fn for_empty_policy(identity: &Name) -> Self {

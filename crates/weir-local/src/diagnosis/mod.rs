@@ -10,8 +10,8 @@ use tokio::{
     io::AsyncWriteExt,
     time::{Instant, sleep, timeout},
 };
-use weir_directory::{AdmissionError, DOMAIN_SUFFIX, Destination, Directory, Name};
-use weir_endpoint::{Client, ClientStatus, LookupError, Reason, ReportKind, StreamError};
+use weir_directory::{AdmissionError, DOMAIN_SUFFIX, Destination, Directory, GroupId, Name};
+use weir_endpoint::{Client, ClientStatus, LookupError, Measurement, Reason, ReportKind, StreamError};
 use weir_transport::DialError;
 
 pub use self::message::Diagnosis;
@@ -87,7 +87,27 @@ pub async fn explain_refusal(client: &Client, service: &Name, reason: Reason) ->
             return explain_outage(client, &status);
         }
     }
-    Diagnosis::from_reason(service, reason)
+    if reason == Reason::Denied {
+        explain_denial(client, service).await
+    } else {
+        Diagnosis::from_reason(service, reason)
+    }
+}
+
+async fn explain_denial(client: &Client, service: &Name) -> Diagnosis {
+    let (directory, identity) = (client.get_directory(), client.get_status().await.credential.name);
+    let contents = directory.contents();
+    let get_names = |ids: &[GroupId]| -> Vec<_> {
+        contents.groups.iter().filter(|(_, id)| ids.contains(id)).map(|(name, _)| name.as_str()).collect()
+    };
+    let groups = client.get_groups();
+    // The connector has a newer directory if this one would allow the stream.
+    match contents.services.get(service.as_str()).filter(|_| directory.authorize(&groups, service.as_str()).is_err()) {
+        Some(entry) => {
+            Diagnosis::for_denial(service, &get_names(&entry.allowed_groups), &identity, &get_names(&groups))
+        }
+        None => Diagnosis::from_reason(service, Reason::Denied),
+    }
 }
 
 pub async fn explain_lookup_error(client: &Client, destination: &Destination, error: LookupError) -> Diagnosis {
@@ -104,9 +124,13 @@ fn is_known_destination(directory: &Directory, destination: &Destination) -> boo
         .is_some_and(|it| directory.contents().services.get(it.as_str()).is_some())
 }
 
-/// Checks the connection, its path, the forwards unless `service` is given, the services and the clock, and reports the first
-/// problem.
-pub async fn diagnose_client(client: &Client, service: Option<Name>, forwards: &[Destination]) -> Diagnosis {
+/// Checks the connection, its path, the forwards unless `target` is given, the services and the clock, and reports the first
+/// problem. If there is none, it measures what limits the traffic.
+pub async fn diagnose_client(
+    client: &Client,
+    target: Option<(Name, Destination)>,
+    forwards: &[Destination],
+) -> Diagnosis {
     let observation = Observation::take_within(client, CONNECTION_TIMEOUT).await;
     if let Some(problem) = observation.diagnose_connection(client) {
         return check_for_portal(client, problem).await;
@@ -121,6 +145,8 @@ pub async fn diagnose_client(client: &Client, service: Option<Name>, forwards: &
     let skew = snapshot.relay_time.map_or(0, |time| weir_enrollment::get_unix_seconds().wrapping_sub(time) as i64);
     let allowed: BTreeSet<_> = snapshot.services.into_iter().map(|(name, _)| name).collect();
     let directory = client.get_directory();
+    let (service, destination) = target.unzip();
+    let site = service.as_ref().and_then(|it| Some(directory.contents().services.get(it.as_str())?.site.clone()));
     let services = match (service, forwards.iter().find(|forward| !is_known_destination(&directory, forward))) {
         (Some(service), _) => vec![service],
         (None, Some(forward)) => return Diagnosis::for_unknown_forward(forward),
@@ -131,7 +157,9 @@ pub async fn diagnose_client(client: &Client, service: Option<Name>, forwards: &
             denied.into_iter().chain(select_probes(client, allowed).await).collect()
         }
     };
-    let hosts: Vec<_> = services.iter().map(|service| format!("{service}{DOMAIN_SUFFIX}")).collect();
+    let get_host =
+        |service| destination.as_ref().map_or_else(|| format!("{service}{DOMAIN_SUFFIX}"), ToString::to_string);
+    let hosts: Vec<_> = services.iter().map(get_host).collect();
     let results = join_all(hosts.iter().map(|host| probe_service(client, host))).await;
     if let Some((service, error)) = services.iter().zip(results).find_map(|(name, result)| Some((name, result.err()?)))
     {
@@ -143,7 +171,20 @@ pub async fn diagnose_client(client: &Client, service: Option<Name>, forwards: &
     if skew.unsigned_abs() > MAX_CLOCK_SKEW {
         return Diagnosis::from_clock_skew(skew);
     }
-    Diagnosis::for_success(&credential.name, &services)
+    Diagnosis::for_success(&credential.name, &services, measure_paths(client, site).await)
+}
+
+/// Returns the new measurements, the conclusive ones first, and then the last conclusive one of each other site.
+async fn measure_paths(client: &Client, site: Option<Name>) -> Vec<Measurement> {
+    let mut measurements = client.measure_paths(site.clone()).await;
+    measurements.sort_by_key(|measurement| !measurement.diagnosis.is_conclusive());
+    let mut earlier = client.get_status().await.measurements;
+    earlier.retain(|old| {
+        site.as_ref().is_none_or(|site| *site == old.site)
+            && !measurements.iter().any(|new| new.site == old.site && new.diagnosis.is_conclusive())
+    });
+    measurements.extend(earlier);
+    measurements
 }
 
 /// A portal that drops port 443 looks like a firewall, and shows itself only on port 80.

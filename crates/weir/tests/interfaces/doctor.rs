@@ -151,3 +151,36 @@ fn probe_of_a_service_that_ignores_eof_leaves_no_stream() {
     let connector = fixture.network.get_node("connector-0");
     wait_until("the connector has no stream", || connector.read_metric("weir_connector_streams") == 0.0);
 }
+
+#[test]
+fn pasted_url_without_traffic_and_after_a_denial() {
+    let fixture = Fixture::start(&[]);
+    let create_doctor = || fixture.client.create_command(&["doctor", "http://app.weir/tickets?id=1#top"]);
+    let text = read_output(&mut create_doctor());
+    assert!(text.starts_with("No problem found") && text.contains("too little traffic to tell"), "{text}");
+    fixture.remove_client_groups();
+    wait_for_diagnosis(&fixture, "Access to app is denied");
+    assert_diagnosis(create_doctor(), "denied", "while client-0 is in no group");
+}
+
+#[test]
+fn support_bundle_has_the_events_and_no_secret() {
+    let fixture = Fixture::start(&[]);
+    assert!(fixture.network.open_stream(0, "down").is_err());
+    let (config, path) =
+        (fixture.client.config.with_file_name("proxy.toml"), fixture.network.directory().join("bundle"));
+    let log = fixture.get_client_node().log.display();
+    let settings = format!("state_directory = 'state'\nlog.file = '{log}'\ndialer.proxy = 'ada:hunter2@127.0.0.1:9'");
+    fs::write(&config, settings).unwrap();
+    let mut doctor =
+        create_command(&["doctor", "app", "--config", config.to_str().unwrap(), "--bundle", path.to_str().unwrap()]);
+    read_output(doctor.env("HTTPS_PROXY", "http://ada:hunter2@127.0.0.1:9"));
+    let text = fs::read_to_string(&path).unwrap();
+    let bundle: Value = serde_json::from_str(&text).unwrap();
+    assert_eq!([&bundle["diagnosis"]["code"], &bundle["status"]["name"]], ["ok", "client-0"]);
+    assert_eq!(bundle["events"][0]["reason"], "service_down");
+    assert!(bundle["log"].as_array().is_some_and(|lines| !lines.is_empty()), "{text}");
+    assert!(!text.contains("hunter2") && !text.contains(&fixture.read_control_file().1), "{text}");
+    assert!(read_error(&mut doctor).contains("already exists"));
+    assert_eq!(fs::read_to_string(&path).unwrap(), text);
+}

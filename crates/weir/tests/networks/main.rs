@@ -15,6 +15,7 @@ macro_rules! require_lab {
 
 mod access;
 mod browser;
+mod diagnosis;
 mod exhaustion;
 mod fixture;
 mod paths;

@@ -1,0 +1,89 @@
+//! `weir doctor` and `weir status` name the part of the path that limits a transfer.
+
+use std::{
+    io::{self, Write},
+    net::{Ipv4Addr, TcpListener},
+    thread,
+    time::Duration,
+};
+
+use weir_lab::LinkConfig;
+
+use super::fixture::*;
+use crate::support::{deployment::*, *};
+
+const SERVICE_PORT: u16 = 9000;
+
+/// Starts an endless download from a service that pauses for `write_interval` after each 4 KiB, and waits until both
+/// commands name `bottleneck`. A busy machine may be the real limit for a while, so other verdicts are no failure.
+fn check_verdict(bottleneck: &str, write_interval: Duration, add_links: impl FnOnce(&Deployment, &HostedNode)) {
+    let services = &[("feed", SERVICE_PORT)];
+    let deployment = Deployment::start(DeploymentOptions { relay_count: 3, services, ..Default::default() });
+    let listener = deployment.connector.host.run(|| TcpListener::bind((Ipv4Addr::LOCALHOST, SERVICE_PORT)).unwrap());
+    thread::spawn(move || {
+        for mut stream in listener.incoming().flatten() {
+            thread::spawn(move || {
+                while stream.write_all(&[0; 4096]).is_ok() {
+                    thread::sleep(write_interval);
+                }
+            });
+        }
+    });
+    let mut client = deployment.create_client("laptop", weir_lab::AddressFamilies::Ipv4);
+    deployment.enroll_node(&client);
+    add_links(&deployment, &client);
+    client.start();
+    let mut stream = client.open_stream("feed", SERVICE_PORT).unwrap();
+    thread::spawn(move || io::copy(&mut stream, &mut io::sink()));
+    wait_until(&format!("the doctor names {bottleneck}"), || {
+        let output = client.create_command(&["doctor", "feed"]).output().unwrap();
+        let text = String::from_utf8(output.stdout).unwrap();
+        println!("{text}");
+        text.contains("Site site, now: The download")
+            && text.contains(&format!("download   {bottleneck} (limit)"))
+            && text.starts_with("laptop is connected")
+    });
+    wait_until(&format!("the status names {bottleneck}"), || {
+        client.read_json(&["status"])["measurements"][0]["diagnosis"]["download"]["bottleneck"]
+            == bottleneck.replace(' ', "_")
+    });
+}
+
+fn parse_link(text: &str) -> LinkConfig {
+    text.parse().unwrap()
+}
+
+#[test]
+fn lossy_access_link_is_named() {
+    require_lab!();
+    check_verdict("access link", Duration::ZERO, |deployment, client| {
+        add_access_link(deployment, client, parse_link("rate=1 delay=10 loss=0.03"));
+    });
+}
+
+#[test]
+fn narrow_links_between_relays_are_named() {
+    require_lab!();
+    check_verdict("relays", Duration::ZERO, |deployment, _| {
+        let link = deployment.lab.add_link("backbone", parse_link("rate=2")).unwrap();
+        for (source, destination) in
+            deployment.relays.iter().flat_map(|it| deployment.relays.iter().map(move |other| (it, other)))
+        {
+            deployment.lab.add_route(&source.host, &destination.host, &link).unwrap();
+        }
+    });
+}
+
+#[test]
+fn full_site_uplink_is_named() {
+    require_lab!();
+    check_verdict("site uplink", Duration::ZERO, |deployment, _| {
+        add_access_link(deployment, &deployment.connector, parse_link("rate=1"));
+    });
+}
+
+#[test]
+fn slow_service_is_named() {
+    require_lab!();
+    check_verdict("service", Duration::from_millis(40), |_, _| {});
+}
