@@ -47,7 +47,7 @@ impl Bottleneck {
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SegmentMeasurement {
-    /// All transfers on the link, those of other clients included. For the service, this session's.
+    /// All cells on the link, those of other clients included. For the service, this session's.
     pub bytes_per_second: u32,
     /// `None` for the service, and for a link that carries no transfer.
     pub loss_permille: Option<u16>,

@@ -761,7 +761,9 @@ impl Worker for ClientWorker {
         self.endpoint.poll_ready(context) || self.connector_checks.as_ref().is_some_and(|it| it.poll_ready(context))
     }
 
-    fn record_load(&mut self, _: u8) {}
+    fn record_load(&mut self, _: u8) {
+        self.endpoint.driver.measure_sampled_losses(&mut self.endpoint.node);
+    }
 
     fn is_finished(&self) -> bool {
         self.endpoint.pump.is_empty()

@@ -192,14 +192,16 @@ impl LinkDriver {
             {
                 continue;
             }
-            let (mut sent_total, mut lost_total) = (0u32, 0i32);
-            for slot in slots.iter_mut().flatten() {
-                let Slot::Open(io, _) = slot else { continue };
-                let (sent_count, lost_count) = io.take_segment_counts();
-                (sent_total, lost_total) =
-                    (sent_total.saturating_add(sent_count), lost_total.saturating_add(lost_count));
-            }
-            node.links().record_segments(link, sent_total, lost_total);
+            let (sent_count, lost_count) = take_segment_counts(slots.iter_mut().flatten());
+            node.links().record_segments(link, sent_count, lost_count);
+        }
+        self.measure_sampled_losses(node);
+    }
+
+    /// Does the same for the links of the paths that clients are measuring.
+    pub fn measure_sampled_losses(&mut self, node: &mut impl Node) {
+        for (&link, slots) in self.links.iter_mut().filter(|(_, slots)| slots.len() > 1) {
+            node.links().record_sampled_segments(link, || take_segment_counts(slots.iter_mut().flatten()));
         }
     }
 
@@ -692,6 +694,13 @@ fn classify_connection(node: &mut impl Node, (link, connection): Token) -> Traff
         (_, Connection::Interactive) => TrafficClass::Urgent,
         _ => TrafficClass::Shared,
     }
+}
+
+/// Returns the segments that a link's connections have sent and lost since the last call.
+fn take_segment_counts<'a>(slots: impl Iterator<Item = &'a mut Slot>) -> (u32, i32) {
+    let counts =
+        slots.filter_map(|slot| if let Slot::Open(io, _) = slot { Some(io.take_segment_counts()) } else { None });
+    counts.fold((0, 0), |totals, (sent, lost)| (totals.0.saturating_add(sent), totals.1.saturating_add(lost)))
 }
 
 fn get_buffer_priority(node: &mut impl Node, token: Token) -> BufferPriority {

@@ -219,5 +219,6 @@ impl Worker for ConnectorWorker {
 
     fn record_load(&mut self, cpu_percent: u8) {
         self.node.set_cpu_percent(cpu_percent);
+        self.driver.measure_sampled_losses(&mut self.node);
     }
 }

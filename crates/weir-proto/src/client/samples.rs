@@ -55,7 +55,7 @@ impl Client {
 
     /// Asks every hop of `circuit` for a sample, and returns the client's own.
     pub(crate) fn request_samples(&mut self, now: Instant, circuit: CircuitKey, round: u32) -> Option<HopSample> {
-        let sample = self.engine.sample_circuit(now, &self.links, circuit)?;
+        let sample = self.engine.sample_circuit(now, &mut self.links, circuit)?;
         (0..HOP_COUNT).for_each(|index| self.engine.send_to_hop(circuit, index, &Message::SampleRequest { round }));
         Some(sample)
     }

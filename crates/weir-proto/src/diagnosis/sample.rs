@@ -19,16 +19,15 @@ pub struct LinkSample {
     pub wait: LinkWait,
     /// A relay's queue of the circuit, or the unsent bytes of an endpoint's streams.
     pub backlog_bytes: u32,
-    /// This and the rest are of the whole link.
-    pub bytes_per_second: u32,
-    pub loss_permille: u16,
+    /// This running total and the rest are of the whole link.
+    pub sent_bytes: u64,
+    /// `None` while the link carries no transfer.
+    pub loss_permille: Option<u16>,
     pub queue_delay_us: u32,
 }
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EndpointSample {
-    /// Microseconds on the endpoint's own clock.
-    pub taken_at: u64,
     /// The total of the session's channels.
     pub received_bytes: u64,
     /// What the applications' sockets have not taken.
@@ -39,6 +38,8 @@ pub struct EndpointSample {
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HopSample {
+    /// Microseconds on the node's own clock.
+    pub taken_at: u64,
     /// Toward the connector.
     pub forward: LinkSample,
     pub backward: LinkSample,

@@ -4,12 +4,16 @@
 const MEMORY_COUNT: f32 = 10_000.0;
 /// Keeps the first losses from counting as a high rate.
 const PRIOR_COUNT: f32 = 1000.0;
+/// The same for a figure that is only displayed.
+const SAMPLE_PRIOR_COUNT: f32 = 100.0;
 
 /// Decaying totals.
 #[derive(Debug, Default)]
 pub(crate) struct SegmentLoss {
     sent_count: f32,
     lost_count: f32,
+    /// A client has asked for a sample of the link since the driver last counted its segments.
+    pub(super) is_sampled: bool,
 }
 
 impl SegmentLoss {
@@ -26,6 +30,11 @@ impl SegmentLoss {
     /// It is `false` on a system that does not count segments.
     pub(super) fn is_lossless(&self) -> bool {
         self.sent_count > 0.0 && !self.has_loss()
+    }
+
+    /// Returns `None` on a system that does not count segments.
+    pub(super) fn get_measured_rate(&self) -> Option<f32> {
+        (self.sent_count > 0.0).then(|| self.lost_count / self.sent_count.max(SAMPLE_PRIOR_COUNT))
     }
 
     pub fn get_rate(&self) -> f32 {

@@ -188,7 +188,8 @@ impl Relay {
             // A sample may be missing, so it replaces no other reply.
             Some((Message::SampleRequest { .. }, _)) if self.circuits[key].reply.is_some() => {}
             Some((Message::SampleRequest { round }, _)) => {
-                self.send_reply(key, &Message::Sample { round, sample: Box::new(self.sample_circuit(now, key)) });
+                let sample = Box::new(self.sample_circuit(now, key));
+                self.send_reply(key, &Message::Sample { round, sample });
             }
             Some((Message::Extend { next_hop, is_urgent, handshake }, _))
                 if self.circuits[key].next.is_none() && handshake.len() <= MAX_REQUEST_SIZE =>

@@ -16,7 +16,11 @@ const SERVICE_PORT: u16 = 9000;
 
 /// Starts an endless download from a service that pauses for `write_interval` after each 4 KiB, and waits until both
 /// commands name `bottleneck`. A busy machine may be the real limit for a while, so other verdicts are no failure.
-fn check_verdict(bottleneck: &str, write_interval: Duration, add_links: impl FnOnce(&Deployment, &HostedNode)) {
+fn check_verdict(
+    bottleneck: &str,
+    write_interval: Duration,
+    add_links: impl FnOnce(&Deployment, &HostedNode),
+) -> (Deployment, HostedNode) {
     let services = &[("feed", SERVICE_PORT)];
     let deployment = Deployment::start(DeploymentOptions { relay_count: 3, services, ..Default::default() });
     let listener = deployment.connector.host.run(|| TcpListener::bind((Ipv4Addr::LOCALHOST, SERVICE_PORT)).unwrap());
@@ -47,6 +51,7 @@ fn check_verdict(bottleneck: &str, write_interval: Duration, add_links: impl FnO
         client.read_json(&["status"])["measurements"][0]["diagnosis"]["download"]["bottleneck"]
             == bottleneck.replace(' ', "_")
     });
+    (deployment, client)
 }
 
 fn parse_link(text: &str) -> LinkConfig {
@@ -54,10 +59,16 @@ fn parse_link(text: &str) -> LinkConfig {
 }
 
 #[test]
-fn lossy_access_link_is_named() {
+fn lossy_access_link_is_named_with_its_loss() {
     require_lab!();
-    check_verdict("access link", Duration::ZERO, |deployment, client| {
-        add_access_link(deployment, client, parse_link("rate=1 delay=10 loss=0.03"));
+    let (_deployment, client) = check_verdict("access link", Duration::ZERO, |deployment, client| {
+        add_access_link(deployment, client, parse_link("rate=1 delay=10 loss=0.05"));
+    });
+    wait_until("the doctor shows the loss, on that link alone", || {
+        let segments = client.read_json(&["doctor"])["measurements"][0]["diagnosis"]["download"]["segments"].take();
+        println!("{segments}");
+        let [access, site] = [0, 2].map(|index| segments[index]["loss_permille"].as_u64());
+        access.is_some_and(|loss| (25..100).contains(&loss)) && site.is_some_and(|loss| loss < 10)
     });
 }
 

@@ -25,7 +25,7 @@ impl Engine {
     pub(crate) fn sample_circuit(
         &self,
         now: Instant,
-        links: &LinkTable<impl Copy>,
+        links: &mut LinkTable<impl Copy>,
         key: CircuitKey,
     ) -> Option<HopSample> {
         let circuit = self.circuits.get(key)?;
@@ -40,12 +40,11 @@ impl Engine {
             is_credit_limited |= stream.send.is_at_limit();
         }
         let endpoint = EndpointSample {
-            taken_at: now.as_micros(),
             received_bytes: session.count_channel_bytes().0,
             unread_bytes: to_u32(unread_bytes),
             is_credit_limited,
         };
-        let mut sample = HopSample { endpoint: Some(endpoint), ..HopSample::default() };
+        let mut sample = HopSample { taken_at: now.as_micros(), endpoint: Some(endpoint), ..HopSample::default() };
         *(if self.is_client { &mut sample.forward } else { &mut sample.backward }) =
             links.sample_link(now, circuit.attachment, unsent_bytes);
         Some(sample)

@@ -15,6 +15,11 @@ use crate::{
 const TEARDOWN_COST: Duration = Duration::from_micros(60);
 
 impl<T: Copy> LinkTable<T> {
+    /// For a change that gives the link nothing to send and moves no deadline.
+    pub(in crate::link) fn get_mut(&mut self, id: LinkId) -> Option<&mut crate::link::Link<T>> {
+        self.links.get_mut(id).map(Box::as_mut)
+    }
+
     pub(crate) fn create_circuit(
         &mut self,
         id: LinkId,
