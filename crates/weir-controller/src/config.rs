@@ -38,6 +38,10 @@ pub struct ControllerConfig {
     /// How long a starting controller waits for the remaining relays. It must exceed their 2 s retry interval.
     #[serde(with = "humantime_serde")]
     pub catch_up_period: Duration,
+    /// The access record keeps a stream for this long after its start, unless there are `max_access_records` newer ones.
+    #[serde(with = "humantime_serde")]
+    pub access_retention: Duration,
+    pub max_access_records: std::num::NonZeroU64,
 }
 
 pub(crate) enum DatabaseLocation {
@@ -57,6 +61,8 @@ impl Default for ControllerConfig {
             directory_lifetime: 7 * DAY,
             token_lifetime: 7 * DAY,
             catch_up_period: Duration::from_secs(3),
+            access_retention: 90 * DAY,
+            max_access_records: const { std::num::NonZeroU64::new(50_000_000).unwrap() },
         }
     }
 }
@@ -68,6 +74,7 @@ impl ControllerConfig {
             .and(check_lifetime("controller.directory_lifetime", self.directory_lifetime))
             .and(check_lifetime("controller.token_lifetime", self.token_lifetime))
             .and(check_lifetime("controller.admin_credential_lifetime", self.admin_credential_lifetime))
+            .and(check_lifetime("controller.access_retention", self.access_retention))
             .map_err(Error::InvalidConfig)?;
         match self.get_postgresql_url() {
             Some(url) => PostgreSqlUrl::check_syntax(url).map_err(describe_invalid_database),

@@ -34,6 +34,7 @@ pub struct Controller {
     pub(crate) config: ControllerConfig,
     pub(crate) state_directory: StateDirectory,
     pub(crate) database: Database,
+    pub(crate) access: crate::access::AccessStore,
     pub(crate) replica: Mutex<Replica>,
     pub(crate) snapshot: watch::Sender<Arc<Snapshot>>,
     /// `Some` while the database may be behind the network.
@@ -83,6 +84,7 @@ impl Controller {
         config.validate()?;
         let controller = Self {
             database: Database::open(&config, &state_directory).await?,
+            access: crate::access::AccessStore::new(&config, &state_directory)?,
             snapshot: watch::Sender::new(Arc::new(Snapshot::create_empty(&key_file))),
             is_from_earlier_release: !key_file.requires_audit_tags(),
             replica: Mutex::new(Replica { key_file, is_key_file_saved: true }),
@@ -109,6 +111,7 @@ impl Controller {
     pub async fn close(&self) {
         drop(self.copy_lock.lock().await);
         self.database.pool.close().await;
+        self.access.close().await;
     }
 
     pub(crate) fn get_snapshot(&self) -> Arc<Snapshot> {

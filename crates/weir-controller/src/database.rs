@@ -253,7 +253,7 @@ impl Database {
 }
 
 /// Creates the file owner-only. SQLite gives its journal files the same mode.
-fn prepare_sqlite_file(path: &Path) -> Result<AnyConnectOptions, Error> {
+pub(crate) fn prepare_sqlite_file(path: &Path) -> Result<AnyConnectOptions, Error> {
     let create_file = || {
         let path = std::path::absolute(path)?;
         std::fs::create_dir_all(path.parent().unwrap_or(&path))?;
@@ -331,7 +331,7 @@ pub(crate) async fn delete_rows(
     Ok(())
 }
 
-fn format_parameters(offset: usize, count: usize) -> String {
+pub(crate) fn format_parameters(offset: usize, count: usize) -> String {
     let parameters: Vec<_> = (offset + 1..=offset + count).map(|number| format!("${number}")).collect();
     format!("({})", parameters.join(", "))
 }

@@ -3,6 +3,7 @@
 //! [`run`] serves a network. [`Controller`] gives tools on the same machine direct access to one, and [`admin`] is the
 //! `weir admin` command line.
 
+mod access;
 pub mod admin;
 mod audit;
 mod audit_seal;

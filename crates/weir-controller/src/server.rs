@@ -17,8 +17,9 @@ use weir_directory::{AdmissionError, Endorsement, Role, Signed, SignedCredential
 use weir_enrollment::{
     accept_caller,
     api::{
-        ENDORSE_PATH, ENROLL_PATH, EnrollRequest, FETCH_PATH, FetchReply, Grant, MAX_POLL_WAIT, POLL_PATH, PollReply,
-        PollRequest, RENEW_PATH, REPORT_INTERVAL, REPORT_PATH, Refusal, decode_authorization, has_heartbeats,
+        ACCESS_PATH, ENDORSE_PATH, ENROLL_PATH, EnrollRequest, FETCH_PATH, FetchReply, Grant, MAX_POLL_WAIT, POLL_PATH,
+        PollReply, PollRequest, RENEW_PATH, REPORT_INTERVAL, REPORT_PATH, Refusal, decode_authorization,
+        has_heartbeats,
     },
     get_unix_seconds,
 };
@@ -107,6 +108,7 @@ impl Server {
         tokio::select! {
             () = listener.serve(handle_link) => {}
             () = maintenance.run() => {}
+            never = controller.enforce_access_retention() => match never {},
             () = shutdown => {}
         }
         drop(stop_sender);
@@ -156,6 +158,7 @@ impl Caller<'_> {
             FETCH_PATH => self.respond("fetch", NODE_REQUEST_TIMEOUT, self.handle_fetch(request)).await,
             ENDORSE_PATH => self.respond("endorse", NODE_REQUEST_TIMEOUT, self.handle_endorse(request)).await,
             REPORT_PATH => self.respond("report", REPORT_INTERVAL, self.handle_report(request)).await,
+            ACCESS_PATH => self.respond("access", NODE_REQUEST_TIMEOUT, self.handle_access(request)).await,
             ADMIN_PATH => self.respond("admin", ADMIN_TIMEOUT, self.handle_admin(request)).await,
             path if path.starts_with("/v1/") => {
                 let message = "this node runs a release with protocol 1 or 2, and the controller uses protocol 3; \
@@ -250,6 +253,14 @@ impl Caller<'_> {
         let request = read_body(request, MAX_REPORT_SIZE).await?;
         let _queue_slot = self.shared.report_writes.acquire().await;
         self.controller.save_report(&signed.credential, request).await
+    }
+
+    async fn handle_access(&self, request: Request) -> Result<(), Error> {
+        let signed = self.authenticate_node(&request)?;
+        if signed.credential.role != Role::Connector {
+            return Err(AdmissionError::WrongRole.into());
+        }
+        self.controller.save_access_batch(&signed.credential, read_body(request, MAX_REPORT_SIZE).await?).await
     }
 
     async fn handle_admin(&self, request: Request) -> Result<AdminResponse, Error> {

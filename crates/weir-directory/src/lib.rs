@@ -3,6 +3,7 @@
 //! Trust starts at a network's root key. The [`Authority`] signs [`Credential`]s and the [`Directory`] with the
 //! newest key of a [`KeyChain`] that leads back to that root. Nodes sign their own [`Status`].
 
+pub mod access;
 mod account_lease;
 mod authority;
 mod contents;

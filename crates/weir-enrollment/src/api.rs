@@ -25,6 +25,8 @@ pub const FETCH_PATH: &str = "/v3/public-directory";
 pub const ENDORSE_PATH: &str = "/v3/endorsement";
 /// [`ReportRequest`] to `()`.
 pub const REPORT_PATH: &str = "/v3/report";
+/// A connector's [`weir_directory::access::AccessBatch`] to `()`, once it is stored.
+pub const ACCESS_PATH: &str = "/v3/access";
 
 /// A relay or connector reports at least this often.
 pub const REPORT_INTERVAL: Duration = Duration::from_secs(5);

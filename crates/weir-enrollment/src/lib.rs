@@ -15,7 +15,7 @@ pub use enroll::{enroll, replace_identity};
 pub use fetch::{Fetched, fetch_directory, fetch_endorsement};
 pub use poll::poll_directory;
 pub use renewal::{RenewalState, publish_stored_identity, renew_identity, run_observed_renewal, run_renewal};
-pub use report::send_report;
+pub use report::{send_access_batch, send_report};
 pub use tls::accept_caller;
 pub use token::Token;
 

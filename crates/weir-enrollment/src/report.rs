@@ -1,12 +1,15 @@
 //! Sends a relay's or connector's report.
 
-use weir_directory::{Directory, Identity};
+use weir_directory::{Directory, Identity, access::AccessBatch};
 use weir_transport::Dialer;
 
 use crate::{
     Client, Error,
-    api::{REPORT_INTERVAL, REPORT_PATH, ReportRequest},
+    api::{ACCESS_PATH, REPORT_INTERVAL, REPORT_PATH, ReportRequest},
 };
+
+/// Longer than the controller works on a batch, so that the next replica does not wait for its locks.
+const ACCESS_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(30);
 
 /// Any one replica takes it, because they share the database.
 pub async fn send_report(
@@ -16,4 +19,13 @@ pub async fn send_report(
     request: &ReportRequest,
 ) -> Result<(), Error> {
     Client::for_node(dialer, identity, directory).send_request(REPORT_PATH, request, REPORT_INTERVAL).await
+}
+
+pub async fn send_access_batch(
+    dialer: &Dialer,
+    identity: &Identity,
+    directory: Option<&Directory>,
+    batch: &AccessBatch,
+) -> Result<(), Error> {
+    Client::for_node(dialer, identity, directory).send_request(ACCESS_PATH, batch, ACCESS_TIMEOUT).await
 }

@@ -9,6 +9,7 @@ use weir_directory::{Name, Signature, UnixSeconds, VerifyingKey, encode};
 
 pub use super::certificate::AdminCertificate;
 pub use crate::{
+    access::{AccessFilter, AccessRow, DeviceEntry, ErrorEntry, PathEntry, UserDetails},
     audit::{AuditEntry, AuditVerification},
     fleet::{NodeEntry, NodeHealth, Problems, ServiceEntry, ServiceState, SessionEntry},
     identities::{IdentityState, IdentitySummary, InviteReply, InviteRequest, Invitee, IssuedToken, Roster},
@@ -86,6 +87,8 @@ pub enum AdminRequest {
     ListSessions { name: Option<Name> },
     ConfirmDelivery { command_id: i64 },
     SkipCatchUpWithKey { signature: Signature },
+    ListAccesses(AccessFilter),
+    ShowUser { name: Name },
 }
 
 impl AdminRequest {
@@ -150,6 +153,8 @@ pub enum AdminReply {
     Sessions(Vec<SessionEntry>),
     // A `sync` made these changes and was then superseded or interrupted. The caller sends it again.
     PartlySynced(Vec<Change>),
+    Accesses { rows: Vec<AccessRow>, is_truncated: bool },
+    User(Box<UserDetails>),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

@@ -39,6 +39,10 @@ pub enum AdminCommand {
         /// Only the sessions of this technician, site, connector or relay
         name: Option<Name>,
     },
+    /// Show a technician's last contact, version and recent errors, and what limits their transfers
+    Show { name: Name },
+    /// Show who has reached which service, when, from which device and with how many bytes
+    Access(super::access::AccessArgs),
     /// Make the network match a topology file, all or nothing
     Apply {
         file: PathBuf,

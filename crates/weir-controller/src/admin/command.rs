@@ -126,6 +126,12 @@ impl AdminRun<'_> {
             AdminCommand::Nodes => (AdminRequest::ListNodes, None),
             AdminCommand::Services => (AdminRequest::ListServices, None),
             AdminCommand::Sessions { name } => (AdminRequest::ListSessions { name }, None),
+            AdminCommand::Show { name } => (AdminRequest::ShowUser { name }, None),
+            AdminCommand::Access(args) => {
+                let filter = args.to_filter(self.is_json)?;
+                return args
+                    .format_reply(self.send_request(AdminRequest::ListAccesses(filter)).await?.reply, self.is_json);
+            }
             AdminCommand::Topology => (AdminRequest::GetTopology, None),
             AdminCommand::List { kind } => (AdminRequest::List { kind }, None),
             AdminCommand::Audit { verify: true, .. } => (AdminRequest::VerifyAudit, None),
@@ -179,6 +185,7 @@ impl AdminRun<'_> {
             AdminReply::Nodes(entries) => format_rows(&entries, self.is_json),
             AdminReply::Services(entries) => format_rows(&entries, self.is_json),
             AdminReply::Sessions(entries) => format_rows(&entries, self.is_json),
+            AdminReply::User(details) => super::access::format_user(&details, self.is_json),
             AdminReply::Problems(problems) => format_status(&status, &problems, self.is_json),
             _ if self.is_json => format_json(&status),
             _ => confirmation.unwrap_or_default() + "\n",

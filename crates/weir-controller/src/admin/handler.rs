@@ -122,6 +122,11 @@ impl Controller {
             AdminRequest::ListSessions { name } => {
                 return Ok(AdminReply::Sessions(self.list_sessions(name.as_ref()).await?));
             }
+            AdminRequest::ListAccesses(filter) => {
+                let (rows, is_truncated) = self.list_accesses(filter).await?;
+                return Ok(AdminReply::Accesses { rows, is_truncated });
+            }
+            AdminRequest::ShowUser { name } => return Ok(AdminReply::User(Box::new(self.describe_user(&name).await?))),
             AdminRequest::Sync { request, approval } => {
                 return self.sync_staff(context, request, |changes| approval.allows(changes)).await;
             }

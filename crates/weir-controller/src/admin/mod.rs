@@ -1,5 +1,6 @@
 //! The admin API and the `weir admin` command line.
 
+mod access;
 pub mod api;
 mod arguments;
 mod authentication;

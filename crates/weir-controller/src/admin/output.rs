@@ -85,7 +85,7 @@ pub(super) fn format_staff_totals(changes: &[Change]) -> String {
     format!("Invitations: {invited}. Group changes: {regrouped}. Revocations: {revoked}.\n")
 }
 
-fn format_optional(value: Option<impl ToString>) -> String {
+pub(super) fn format_optional(value: Option<impl ToString>) -> String {
     value.map_or("-".into(), |value| value.to_string())
 }
 

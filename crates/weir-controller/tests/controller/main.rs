@@ -1,5 +1,6 @@
 //! Tests of real controllers on loopback, driven through `weir admin` and the node library.
 
+mod access;
 mod admin;
 mod admin_files;
 mod audit;

@@ -60,6 +60,11 @@ impl Connector {
         self.control_plane.flush_directory().await;
     }
 
+    /// Leaves the last entries in the spool, for a successor that has taken over.
+    pub async fn close_access_record(&self) {
+        self.access_recorder.close_spool().await;
+    }
+
     /// No socket or link is served while `operation` runs.
     pub fn stop_workers<R>(&self, operation: impl FnOnce(StoppedConnector<'_, '_>) -> R) -> R {
         self.threads.stop_workers(|workers, is_retired| operation(StoppedConnector { workers, is_retired }))

@@ -1,5 +1,6 @@
 //! The connector: workers that run the protocol and connect streams to the site's services.
 
+mod access;
 #[cfg(target_os = "linux")]
 mod handover;
 mod threads;
@@ -23,7 +24,7 @@ use weir_transport::Dialer;
 
 #[cfg(target_os = "linux")]
 pub use self::handover::{DirectoryState, HandoverCounts, HandoverError, StoppedConnector};
-use self::{threads::WorkerThreads, worker::ConnectorWorker};
+use self::{access::AccessRecorder, threads::WorkerThreads, worker::ConnectorWorker};
 use crate::{
     TargetSettings,
     endpoint::{SHUTDOWN_POLL_INTERVAL, create_link_driver, flush_resets},
@@ -63,6 +64,7 @@ pub struct Connector {
     targets: Arc<Targets>,
     state: NodeState,
     control_plane: ControlPlane,
+    access_recorder: Arc<AccessRecorder>,
     is_audit_log_blocked: AuditCheck,
     drain_timeout: Duration,
 }
@@ -98,6 +100,7 @@ impl Connector {
             observing_targets.upgrade().iter().for_each(|targets| targets.set_directory(&name, directory));
             publish_directory(&directories, directory);
         });
+        let access_recorder = AccessRecorder::start(shared.clone(), &mut state, state_directory.path(), dialer.clone());
         let create_worker = |index| {
             let node = weir_proto::connector::Connector::new(shared.clone(), index, rand::random());
             let mut context = PumpContext::new(clock.clone(), receive_buffer_budget.clone());
@@ -121,7 +124,16 @@ impl Connector {
         let get_report = move || ready(Some(report_shared.create_report()));
         let get_sessions = move || summarize_sessions(sessions_shared.clone());
         state.tasks.spawn(control_plane.clone().send_reports(get_report, get_sessions));
-        Ok(Self { shared, threads, targets, state, control_plane, is_audit_log_blocked, drain_timeout })
+        Ok(Self {
+            shared,
+            threads,
+            targets,
+            state,
+            control_plane,
+            access_recorder,
+            is_audit_log_blocked,
+            drain_timeout,
+        })
     }
 
     /// Open streams keep running, whatever happens to their service's entry.
@@ -223,6 +235,7 @@ impl Connector {
         flush_resets(|| ready(self.threads.use_worker(0, ConnectorWorker::reset_all_streams))).await;
         // The round in which another worker ended the last stream also closes its socket and logs it.
         self.threads.use_workers(|_| {});
+        self.access_recorder.stop().await;
         self.control_plane.flush_directory().await;
     }
 }

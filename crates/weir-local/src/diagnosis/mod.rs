@@ -10,7 +10,7 @@ use tokio::{
     io::AsyncWriteExt,
     time::{Instant, sleep, timeout},
 };
-use weir_directory::{AdmissionError, DOMAIN_SUFFIX, Destination, Directory, GroupId, Name};
+use weir_directory::{AdmissionError, DOMAIN_SUFFIX, Destination, Directory, GroupId, Name, Protocol};
 use weir_endpoint::{Client, ClientStatus, LookupError, Measurement, Reason, ReportKind, StreamError};
 use weir_transport::DialError;
 
@@ -148,6 +148,14 @@ pub async fn diagnose_client(
     let (service, destination) = target.unzip();
     let site = service.as_ref().and_then(|it| Some(directory.contents().services.get(it.as_str())?.site.clone()));
     let services = match (service, forwards.iter().find(|forward| !is_known_destination(&directory, forward))) {
+        // No stream can probe a UDP port.
+        (Some(service), _) if destination.as_ref().is_some_and(|it| it.protocol != Protocol::Tcp) => {
+            match client.ping(&service).await {
+                Err(reason) => return explain_refusal(client, &service, reason).await,
+                Ok(_) if !allowed.contains(&service) => return explain_denial(client, &service).await,
+                Ok(_) => Vec::new(),
+            }
+        }
         (Some(service), _) => vec![service],
         (None, Some(forward)) => return Diagnosis::for_unknown_forward(forward),
         (None, None) if allowed.is_empty() => return Diagnosis::for_empty_policy(&credential.name),
@@ -206,6 +214,8 @@ async fn probe_service(client: &Client, host: &str) -> Result<(), StreamError> {
 
 /// Returns all of a few services, or else those of many that have recently refused a stream.
 async fn select_probes(client: &Client, mut allowed: BTreeSet<Name>) -> Vec<Name> {
+    let directory = client.get_directory();
+    allowed.retain(|name| directory.contents().services.get(name.as_str()).is_some_and(|it| it.has_default_host()));
     if allowed.len() <= MAX_PROBE_COUNT {
         return allowed.into_iter().collect();
     }

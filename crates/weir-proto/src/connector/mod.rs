@@ -4,6 +4,7 @@
 //! which any of them takes to deliver or fetch cells. Nearly all of its traffic is on the preferred subflow, whose
 //! worker also serves its sockets, so that lock is rarely contended. See `journal/connector-workers.md`.
 
+mod access;
 mod attachments;
 mod client_reports;
 mod dispatcher;

@@ -123,6 +123,7 @@ impl ConnectorSession {
             .and_then(|()| self.admit_stream(now, &service, has_replica));
         let peer = &self.signed_credential.credential.name;
         let key = result.inspect_err(|reason| {
+            self.record_refusal(index, &service, destination.as_deref(), *reason);
             let destination = destination.as_deref().map(tracing::field::display);
             tracing::info!(event = "stream_refused", %peer, %service, destination, reason = reason.code());
             self.shared.services.lock().unadmitted_count += 1;
@@ -229,6 +230,7 @@ impl ConnectorSession {
         {
             self.shared.services.lock().return_ticket(&stream.service, ticket);
             self.engine.mark_stream_open(now, key);
+            self.engine.describe_stream(now, key).inspect(|report| self.record_access(report));
         }
     }
 
@@ -241,6 +243,7 @@ impl ConnectorSession {
         self.queued_at = None;
         let event = self.engine.poll_event()?;
         if let StreamEvent::Closed(key, _, report) = &event {
+            self.record_access(report);
             let mut services = self.shared.services.lock();
             services.stream_count -= 1;
             services.states.get_mut(&report.service).into_iter().for_each(|state| state.stream_count -= 1);

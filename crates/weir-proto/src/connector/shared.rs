@@ -56,6 +56,7 @@ pub struct ConnectorShared {
     pub(super) attachments: Mutex<Attachments>,
     pub(super) services: Mutex<Services>,
     pub(super) parking: Mutex<Parking>,
+    pub(super) access_observer: OnceLock<super::access::AccessObserver>,
     pub(super) client_reports: Mutex<super::client_reports::ClientReportTable>,
     /// Those that concern every session.
     pub(super) observations: Mutex<Observations>,
@@ -130,6 +131,7 @@ impl ConnectorShared {
             registry: Mutex::default(),
             attachments: Mutex::default(),
             services: Mutex::new(Services::new(std::mem::take(&mut config.services))),
+            access_observer: OnceLock::new(),
             client_reports: Mutex::default(),
             observations: Mutex::default(),
             process: config.predecessor.as_ref().map_or(now.as_micros(), |predecessor| predecessor.process),

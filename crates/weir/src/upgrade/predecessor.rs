@@ -154,6 +154,7 @@ impl UpgradeServer {
                 Err(format!("the new process failed after it had been given the streams: {error:#}"))
             }
         };
+        connector.close_access_record().await;
         _ = requester.send_message(&response);
         sleep(SIGNAL_DELAY).await;
         retirement.end_process()

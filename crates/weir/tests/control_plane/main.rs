@@ -7,6 +7,7 @@ mod support;
 #[path = "../../../weir-controller/tests/controller/support/postgresql.rs"]
 mod postgresql;
 
+mod access;
 mod administration;
 mod admission;
 mod fixture;

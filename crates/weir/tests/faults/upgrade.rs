@@ -81,6 +81,11 @@ fn upgrades_under_load_keep_every_stream_with_any_number_of_workers() {
             assert_eq!(ids.len(), lines.len(), "a stream has two {event} lines");
             assert!(lines.iter().all(|line| line["local_address"].is_string() && line["peer"] == "client-0"));
         }
+        wait_until("the access record has each stream once, and no gap", || {
+            let rows = scenario.run_admin(&["access", "--csv"]);
+            let stream_count = connector.read_events("stream_closed").len();
+            rows.lines().count() == 1 + stream_count && rows.matches(",closed,").count() == stream_count
+        });
         scenario.assert_valid_history_within(TIMEOUT);
     });
 }

@@ -1,4 +1,4 @@
-//! `weir doctor` and `weir status` name the part of the path that limits a transfer.
+//! `weir doctor`, `weir status` and `weir admin show` name the part of the path that limits a transfer.
 
 use std::{
     io::{self, Write},
@@ -14,8 +14,8 @@ use crate::support::{deployment::*, *};
 
 const SERVICE_PORT: u16 = 9000;
 
-/// Starts an endless download from a service that pauses for `write_interval` after each 4 KiB, and waits until both
-/// commands name `bottleneck`. A busy machine may be the real limit for a while, so other verdicts are no failure.
+/// Starts an endless download from a service that pauses for `write_interval` after each 4 KiB, and waits until each
+/// command names `bottleneck`. A busy machine may be the real limit for a while, so other verdicts are no failure.
 fn check_verdict(
     bottleneck: &str,
     write_interval: Duration,
@@ -39,18 +39,18 @@ fn check_verdict(
     client.start();
     let mut stream = client.open_stream("feed", SERVICE_PORT).unwrap();
     thread::spawn(move || io::copy(&mut stream, &mut io::sink()));
+    let row = format!("download   {bottleneck} (limit)");
     wait_until(&format!("the doctor names {bottleneck}"), || {
         let output = client.create_command(&["doctor", "feed"]).output().unwrap();
         let text = String::from_utf8(output.stdout).unwrap();
         println!("{text}");
-        text.contains("Site site, now: The download")
-            && text.contains(&format!("download   {bottleneck} (limit)"))
-            && text.starts_with("laptop is connected")
+        text.contains("Site site, now: The download") && text.contains(&row) && text.starts_with("laptop is connected")
     });
     wait_until(&format!("the status names {bottleneck}"), || {
         client.read_json(&["status"])["measurements"][0]["diagnosis"]["download"]["bottleneck"]
             == bottleneck.replace(' ', "_")
     });
+    wait_until(&format!("the admin sees {bottleneck}"), || deployment.run_admin(&["show", "laptop"]).contains(&row));
     (deployment, client)
 }
 

@@ -1,0 +1,56 @@
+-- Times are milliseconds since the Unix epoch. SQLite keeps these tables in a file of their own.
+
+-- One row for each stream. `outcome` is open, closed, reset or refused.
+CREATE TABLE IF NOT EXISTS access_records (
+    session_token BIGINT NOT NULL,
+    stream_index BIGINT NOT NULL,
+    session_id BIGINT NOT NULL,
+    user_name TEXT NOT NULL,
+    device TEXT NOT NULL,
+    service TEXT NOT NULL,
+    destination TEXT NOT NULL,
+    connector TEXT NOT NULL,
+    process BIGINT NOT NULL,
+    started_at BIGINT NOT NULL,
+    duration_ms BIGINT NOT NULL,
+    outcome TEXT NOT NULL,
+    reason TEXT NOT NULL,
+    uploaded_bytes BIGINT NOT NULL,
+    downloaded_bytes BIGINT NOT NULL,
+    PRIMARY KEY (session_token, stream_index)
+);
+CREATE INDEX IF NOT EXISTS access_records_by_user ON access_records (user_name, started_at);
+CREATE INDEX IF NOT EXISTS access_records_by_service ON access_records (service, started_at);
+CREATE INDEX IF NOT EXISTS access_records_by_time ON access_records (started_at);
+
+-- How far each process of each connector has delivered its entries.
+CREATE TABLE IF NOT EXISTS access_sources (
+    connector TEXT NOT NULL,
+    process BIGINT NOT NULL,
+    end_sequence BIGINT NOT NULL,
+    complete_until BIGINT NOT NULL,
+    is_final BIGINT NOT NULL,
+    PRIMARY KEY (connector, process)
+);
+
+-- Entries that a process has numbered and not delivered. The row with an empty `connector` is what the row limit deleted.
+CREATE TABLE IF NOT EXISTS access_gaps (
+    connector TEXT NOT NULL,
+    process BIGINT NOT NULL,
+    first_sequence BIGINT NOT NULL,
+    end_sequence BIGINT NOT NULL,
+    started_at BIGINT NOT NULL,
+    ended_at BIGINT NOT NULL,
+    PRIMARY KEY (connector, process, first_sequence)
+);
+
+-- The newest report of each device on each topic: its release, its path to a site, and a few errors.
+CREATE TABLE IF NOT EXISTS client_reports (
+    user_name TEXT NOT NULL,
+    device TEXT NOT NULL,
+    topic TEXT NOT NULL,
+    site TEXT NOT NULL,
+    recorded_at BIGINT NOT NULL,
+    report BYTEA NOT NULL,
+    PRIMARY KEY (user_name, device, topic)
+);

@@ -1,0 +1,168 @@
+//! The access record and `weir admin show`, from the batches of a scripted connector.
+
+use std::{num::NonZeroU64, time::Duration};
+
+use serde_json::{Value, json};
+use weir_directory::{
+    AdmissionError,
+    access::{AccessBatch, AccessEntry, AccessEvent, Accessor, StreamAccess, StreamEnd},
+    diagnosis::{ClientError, ClientRelease, ClientReport},
+};
+use weir_enrollment::{Error, api::Refusal, get_unix_seconds, send_access_batch};
+
+use crate::support::{postgresql::PostgreSql, *};
+
+/// A connector process that started an hour ago.
+struct Process {
+    node: Node,
+    started_at_ms: u64,
+}
+
+impl Process {
+    async fn start(network: &Network) -> Self {
+        Self { node: network.add_node("york-0").await, started_at_ms: (get_unix_seconds() - 3600) * 1000 }
+    }
+
+    fn create_entry(&self, second: u64, user: &str, event: AccessEvent) -> AccessEntry {
+        let accessor = Accessor { user: user.parse().unwrap(), device: "key-01".parse().unwrap() };
+        AccessEntry { recorded_at: self.started_at_ms + 1000 * second, accessor, event }
+    }
+
+    /// The stream starts `index` seconds after the process. If `has_ended`, it has lasted a second.
+    fn create_stream(&self, index: u64, user: &str, service: &str, has_ended: bool) -> AccessEntry {
+        let end = StreamEnd { is_refused: false, reason: None, uploaded_bytes: index, downloaded_bytes: 1 << 40 };
+        let access = StreamAccess {
+            session_token: u64::MAX,
+            session_id: u64::MAX,
+            stream_index: index,
+            service: service.parse().unwrap(),
+            destination: Some("tickets.example:443".parse().unwrap()),
+            age_ms: 1000 * u64::from(has_ended),
+            end: has_ended.then_some(end),
+        };
+        self.create_entry(index + u64::from(has_ended), user, AccessEvent::Stream(access))
+    }
+
+    fn create_batch(&self, first_sequence: u64, entries: Vec<AccessEntry>) -> AccessBatch {
+        let complete_until = entries.last().map_or(self.started_at_ms, |entry| entry.recorded_at);
+        AccessBatch { process: self.started_at_ms * 1000, first_sequence, entries, complete_until, is_final: false }
+    }
+
+    async fn send_batch(&self, batch: &AccessBatch) -> Result<(), Error> {
+        send_access_batch(&create_dialer(), &self.node.identity, None, batch).await
+    }
+}
+
+/// Returns each row's outcome, and its reason or else its `uploaded_bytes`.
+async fn list_outcomes(network: &Network, options: &str) -> Vec<String> {
+    let format_row = |row: &Value| {
+        let detail = row["reason"].as_str().map_or(row["uploaded_bytes"].to_string(), String::from);
+        format!("{} {detail}", row["outcome"].as_str().unwrap())
+    };
+    network.query_admin(format!("access {options}").trim()).await.as_array().unwrap().iter().map(format_row).collect()
+}
+
+async fn check_record(network: &Network) {
+    let mut process = Process::start(network).await;
+    let openings = vec![process.create_stream(1, "ada", "ssh", false), process.create_stream(2, "bo", "ssh", false)];
+    let first = process.create_batch(0, openings);
+    let ends = (100..300).map(|index| process.create_stream(index, "cy", "tickets", true));
+    let second =
+        process.create_batch(2, [process.create_stream(1, "ada", "ssh", true)].into_iter().chain(ends).collect());
+    let third = process.create_batch(210, vec![process.create_stream(400, "ada", "tickets", true)]);
+    // Each arrives twice, and the repetitions out of order.
+    for batch in [&first, &second, &first, &third, &second, &third] {
+        process.send_batch(batch).await.unwrap();
+    }
+    let expected = ["closed 1", "gap entries_lost", "closed 400", "gap not_delivered"];
+    assert_eq!(list_outcomes(network, "--user ada").await, expected);
+    assert_eq!(list_outcomes(network, "--user ada --service tickets").await, expected[1..]);
+    assert_eq!(list_outcomes(network, "--limit 1").await, expected[1..]);
+    assert_eq!(list_outcomes(network, "--service ssh --until 59m").await, ["closed 1", "open null"]);
+    assert_eq!(list_outcomes(network, "--since 30m").await, ["gap not_delivered"]);
+    let rows = network.query_admin("access").await;
+    assert_eq!((rows.as_array().unwrap().len(), &rows[202]["missing_entry_count"]), (205, &json!(7)));
+    let csv = network.run_admin("access --user ada --csv").await.unwrap();
+    let expected_cells = ",ada,key-01,ssh,tickets.example:443,york-0,closed,,1,1099511627776,ffffffffffffffff-1,";
+    assert!(csv.lines().nth(1).unwrap().ends_with(expected_cells), "{csv}");
+    assert_eq!(network.run_admin("access").await.unwrap().lines().count(), 1 + 100 + 2);
+
+    process.started_at_ms += 1_000_000;
+    process.send_batch(&AccessBatch { is_final: true, ..process.create_batch(0, Vec::new()) }).await.unwrap();
+    let expected = ["end_unrecorded null", "gap entries_lost", "gap connector_crashed"];
+    assert_eq!(list_outcomes(network, "--user bo").await, expected);
+}
+
+async fn check_user_details(network: &Network) {
+    network.add_node("ada-lovelace --group field").await;
+    let process =
+        Process { node: network.add_node("york-0 --re-enroll").await, started_at_ms: get_unix_seconds() * 1000 };
+    let parse = |text: &str| text.parse().unwrap();
+    let release = ClientReport::Release(ClientRelease { version: parse("0.9.1"), operating_system: parse("windows") });
+    let error =
+        ClientReport::Error(ClientError { age_seconds: 5, service: parse("ssh"), reason: parse("site_offline") });
+    let entries = [release, error].map(|report| process.create_entry(0, "ada-lovelace", AccessEvent::Client(report)));
+    process.send_batch(&process.create_batch(0, entries.into())).await.unwrap();
+    let (details, time) = (network.query_admin("show ada-lovelace").await, process.started_at_ms / 1000);
+    assert_eq!(
+        (&details["last_contact_at"], &details["devices"][0]["release"]["version"]),
+        (&json!(time), &json!("0.9.1"))
+    );
+    assert_eq!(details["errors"], json!([{ "failed_at": time - 5, "service": "ssh", "reason": "site_offline" }]));
+    assert!(network.run_admin("show love").await.unwrap_err().contains("these names contain it: ada-lovelace"));
+}
+
+async fn check_row_limit(network: &Network) {
+    let process = Process { started_at_ms: (get_unix_seconds() + 3600) * 1000, ..Process::start(network).await };
+    let mut entries: Vec<_> = (1..=5).map(|index| process.create_stream(index, "ada", "ssh", true)).collect();
+    entries[0].recorded_at -= 2 * 3_600_000;
+    process.send_batch(&process.create_batch(0, entries)).await.unwrap();
+    let expected = ["gap record_limit", "closed 4", "closed 5"];
+    wait_until("only the newest rows are left", async || list_outcomes(network, "").await == expected).await;
+}
+
+fn limit_rows(config: &mut weir_controller::ControllerConfig) {
+    (config.access_retention, config.max_access_records) = (Duration::from_secs(2), NonZeroU64::new(2).unwrap());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn sqlite_has_each_stream_once_and_shows_each_gap() {
+    let network = Network::start().await;
+    check_record(&network).await;
+    check_user_details(&network).await;
+    check_row_limit(&Network::start_with(1, limit_rows).await).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn postgresql_has_each_stream_once_and_shows_each_gap() {
+    let databases = [(); 2].map(|()| PostgreSql::start(reserve_address()));
+    let network = Network::start_with(2, |config| config.database = Some(databases[0].get_url())).await;
+    check_record(&network).await;
+    check_user_details(&network).await;
+    let edit_config = |config: &mut weir_controller::ControllerConfig| {
+        limit_rows(config);
+        config.database = Some(databases[1].get_url());
+    };
+    check_row_limit(&Network::start_with(1, edit_config).await).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn expired_streams_are_deleted() {
+    let network = Network::start_with(1, |config| config.access_retention = Duration::from_secs(1)).await;
+    let process = Process::start(&network).await;
+    process.send_batch(&process.create_batch(0, vec![process.create_stream(1, "ada", "ssh", true)])).await.unwrap();
+    let options = sqlx::sqlite::SqliteConnectOptions::new().filename(network.get_path("replica-0/access.db"));
+    let pool = sqlx::SqlitePool::connect_with(options).await.unwrap();
+    let query = || sqlx::query("SELECT * FROM access_records");
+    wait_until("the row is deleted", async || query().fetch_optional(&pool).await.unwrap().is_none()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_a_connector_adds_to_the_record() {
+    let network = Network::start().await;
+    for name in ["ada", "relay-0"] {
+        let process = Process { node: network.add_node(name).await, started_at_ms: 0 };
+        let refusal = get_refusal(process.send_batch(&AccessBatch::default()).await);
+        assert_eq!(refusal, Refusal::Admission(AdmissionError::WrongRole));
+    }
+}

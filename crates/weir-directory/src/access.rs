@@ -1,0 +1,83 @@
+//! What a connector records about streams and clients, and sends to the controller.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Credential, Destination, Name, diagnosis::ClientReport};
+
+/// Milliseconds since the Unix epoch.
+pub type UnixMilliseconds = u64;
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Accessor {
+    pub user: Name,
+    /// The start of the device's public key. A renewal keeps it, and an enrollment replaces it.
+    pub device: Name,
+}
+
+impl From<&Credential> for Accessor {
+    fn from(credential: &Credential) -> Self {
+        let key = crate::encode(&credential.keys.signing);
+        let device = format!("key-{}", data_encoding::HEXLOWER.encode(&key[..6]));
+        Self { user: credential.name.clone(), device: device.parse().expect("hexadecimal digits are valid in a name") }
+    }
+}
+
+/// A stream that has opened, ended or been refused. An entry with an `end` replaces one without.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StreamAccess {
+    /// The connector draws it for each session. With `stream_index` it is a key that no client can repeat.
+    pub session_token: u64,
+    /// With `stream_index`, the `stream_id` of the logs.
+    pub session_id: u64,
+    pub stream_index: u64,
+    pub service: Name,
+    pub destination: Option<Destination>,
+    pub age_ms: u64,
+    pub end: Option<StreamEnd>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StreamEnd {
+    pub is_refused: bool,
+    /// The code of a refusal's or a reset's reason.
+    pub reason: Option<Name>,
+    /// Written to the service, and read from it.
+    pub uploaded_bytes: u64,
+    pub downloaded_bytes: u64,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AccessEvent {
+    Stream(StreamAccess),
+    Client(ClientReport),
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AccessEntry {
+    pub recorded_at: UnixMilliseconds,
+    pub accessor: Accessor,
+    pub event: AccessEvent,
+}
+
+/// Consecutive entries of one connector process. Batches may overlap and may be sent any number of times.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AccessBatch {
+    /// When the process started, in microseconds since the Unix epoch.
+    pub process: u64,
+    /// The process numbers its entries from 0, those that it has had to drop included.
+    pub first_sequence: u64,
+    pub entries: Vec<AccessEntry>,
+    /// Every entry before this time has a number below [`Self::get_end_sequence`].
+    pub complete_until: UnixMilliseconds,
+    /// The process has stopped, and records nothing more.
+    pub is_final: bool,
+}
+
+impl AccessBatch {
+    /// A running connector writes a batch at least this often, so that silence shows a gap.
+    pub const MAX_INTERVAL_MS: u64 = 20_000;
+
+    pub fn get_end_sequence(&self) -> u64 {
+        self.first_sequence.saturating_add(self.entries.len() as u64)
+    }
+}

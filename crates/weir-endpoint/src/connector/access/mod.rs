@@ -1,0 +1,145 @@
+//! Passes a connector's access entries to the controller: from memory to the spool, and from the spool in order.
+//!
+//! A stream only appends to a bounded queue, so neither the disk nor the controller can delay it. An entry that finds
+//! no room keeps its sequence number, from which the controller knows the gap.
+
+mod spool;
+
+use std::{
+    path::Path,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+
+use parking_lot::Mutex;
+use tokio::{sync::watch, task::spawn_blocking};
+use weir_directory::{
+    Credential, Directory, Identity,
+    access::{AccessEntry, AccessEvent, UnixMilliseconds},
+};
+use weir_proto::connector::ConnectorShared;
+use weir_runtime::NodeState;
+use weir_transport::Dialer;
+
+use self::spool::Spool;
+
+const SPOOL_DIRECTORY: &str = "access-spool";
+/// About 2.5 million streams, which is 20 minutes at 2,000 a second.
+const MAX_SPOOL_SIZE: u64 = 512 << 20;
+/// What may wait in memory for the disk.
+const MAX_QUEUE_LENGTH: usize = 100_000;
+/// A crash loses the entries of about this long.
+const FLUSH_INTERVAL: Duration = Duration::from_millis(250);
+const UPLOAD_INTERVAL: Duration = Duration::from_secs(1);
+const STOP_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+struct Queue {
+    entries: Vec<AccessEntry>,
+    /// The entries that followed `entries` and found no room.
+    dropped_count: u64,
+}
+
+pub(super) struct AccessRecorder {
+    queue: Arc<Mutex<Queue>>,
+    shared: Arc<ConnectorShared>,
+    spool: Arc<Spool>,
+    dialer: Dialer,
+    identity: watch::Receiver<Arc<Identity>>,
+    directory: watch::Receiver<Option<Arc<Directory>>>,
+}
+
+impl AccessRecorder {
+    /// Its tasks end with `state`.
+    pub fn start(shared: Arc<ConnectorShared>, state: &mut NodeState, state_path: &Path, dialer: Dialer) -> Arc<Self> {
+        let queue = Arc::<Mutex<Queue>>::default();
+        let observed_queue = queue.clone();
+        shared.set_access_observer(move |credential, event| push_event(&observed_queue, credential, event));
+        let process = get_unix_time().as_micros() as u64;
+        let spool = Arc::new(Spool::new(state_path.join(SPOOL_DIRECTORY), process, MAX_SPOOL_SIZE));
+        let (identity, directory) = (state.identity.clone(), state.directory.subscribe());
+        let recorder = Arc::new(Self { queue, shared, spool, dialer, identity, directory });
+        let (flusher, uploader) = (recorder.clone(), recorder.clone());
+        state.tasks.spawn(async move {
+            loop {
+                flusher.flush_queue(false).await;
+                tokio::time::sleep(FLUSH_INTERVAL).await;
+            }
+        });
+        state.tasks.spawn(async move {
+            let mut has_failed = false;
+            loop {
+                tokio::time::sleep(UPLOAD_INTERVAL).await;
+                let error = uploader.upload_files().await.err();
+                if !std::mem::replace(&mut has_failed, error.is_some()) {
+                    error.inspect(|error| tracing::info!(event = "access_upload_failed", %error));
+                }
+            }
+        });
+        recorder
+    }
+
+    /// Writes the last entries to the spool, and tries briefly to send it. The next process sends what is left.
+    pub async fn stop(self: &Arc<Self>) {
+        self.close_spool().await;
+        let _ = tokio::time::timeout(UPLOAD_INTERVAL, self.upload_files()).await;
+    }
+
+    pub async fn close_spool(self: &Arc<Self>) {
+        let _ = tokio::time::timeout(STOP_TIMEOUT, self.flush_queue(true)).await;
+    }
+
+    async fn upload_files(&self) -> Result<(), weir_enrollment::Error> {
+        let spool = self.spool.clone();
+        let mut paths = spawn_blocking(move || spool.list_files()).await.unwrap_or_default().into_iter();
+        loop {
+            let spool = self.spool.clone();
+            let read = spawn_blocking(move || (spool.read_batch(&mut paths), paths)).await;
+            // Otherwise no file is left, or one has been replaced since the listing.
+            let Ok((Some((batch, read_paths)), rest)) = read else { return Ok(()) };
+            let (identity, directory) = (self.identity.borrow().clone(), self.directory.borrow().clone());
+            weir_enrollment::send_access_batch(&self.dialer, &identity, directory.as_deref(), &batch).await?;
+            let (spool, end) = (self.spool.clone(), (batch.process, batch.get_end_sequence()));
+            let _ = spawn_blocking(move || spool.remove_delivered(&read_paths, end)).await;
+            paths = rest;
+        }
+    }
+
+    async fn flush_queue(self: &Arc<Self>, is_final: bool) {
+        // A successor that never takes over must not look like a connector that has crashed.
+        if self.shared.is_standby() {
+            return;
+        }
+        let recorder = self.clone();
+        let flush = move || {
+            for client in recorder.shared.take_client_reports() {
+                for (_, report) in client.reports {
+                    push_event(&recorder.queue, &client.signed_credential.credential, AccessEvent::Client(report));
+                }
+            }
+            recorder.spool.append_entries(is_final, || {
+                let mut queue = recorder.queue.lock();
+                let Queue { entries, dropped_count } = std::mem::take(&mut *queue);
+                (entries, dropped_count, get_unix_milliseconds())
+            });
+        };
+        let _ = spawn_blocking(flush).await;
+    }
+}
+
+fn push_event(queue: &Mutex<Queue>, credential: &Credential, event: AccessEvent) {
+    let (accessor, mut queue) = (credential.into(), queue.lock());
+    if queue.entries.len() < MAX_QUEUE_LENGTH {
+        queue.entries.push(AccessEntry { recorded_at: get_unix_milliseconds(), accessor, event });
+    } else {
+        queue.dropped_count += 1;
+    }
+}
+
+fn get_unix_time() -> Duration {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+}
+
+fn get_unix_milliseconds() -> UnixMilliseconds {
+    get_unix_time().as_millis() as u64
+}

@@ -1,0 +1,234 @@
+//! The batches that no controller has confirmed, one in each file. Every call blocks.
+//!
+//! A file never changes: a small one grows by being written under a new name. So during an upgrade either process may
+//! send and delete any file without a lock.
+
+use std::{fs, io, path::PathBuf, vec};
+
+use parking_lot::Mutex;
+use weir_directory::{
+    access::{AccessBatch, AccessEntry, UnixMilliseconds},
+    write_private_file,
+};
+
+const EXTENSION: &str = "batch";
+/// A file with fewer entries is replaced by one that has the next entries too.
+const MIN_FILE_LENGTH: usize = 256;
+/// The most entries in a file, and the number from which a request gets no further file.
+const MAX_BATCH_LENGTH: usize = 8192;
+
+pub(super) struct Spool {
+    directory: PathBuf,
+    max_size: u64,
+    writer: Mutex<Writer>,
+}
+
+struct Writer {
+    /// The newest batch, without the entries that are in full files or have been delivered.
+    batch: AccessBatch,
+    /// The file that holds `batch`.
+    path: Option<PathBuf>,
+    file_count: u64,
+    /// Of all files at the last listing, and those that this process has written since.
+    size: u64,
+    is_dropping: bool,
+}
+
+impl Writer {
+    /// Starts a batch after the current one and `skipped_count` dropped entries.
+    fn start_batch(&mut self, skipped_count: u64) {
+        self.batch.first_sequence = self.batch.get_end_sequence() + skipped_count;
+        (self.batch.entries, self.path) = (Vec::new(), None);
+    }
+}
+
+impl Spool {
+    pub fn new(directory: PathBuf, process: u64, max_size: u64) -> Self {
+        let batch = AccessBatch { process, ..AccessBatch::default() };
+        let writer = Writer { batch, path: None, file_count: 0, size: 0, is_dropping: false };
+        Self { directory, max_size, writer: Mutex::new(writer) }
+    }
+
+    /// `take_entries` returns the new entries, how many were dropped after them, and the time.
+    pub fn append_entries(
+        &self,
+        is_final: bool,
+        take_entries: impl FnOnce() -> (Vec<AccessEntry>, u64, UnixMilliseconds),
+    ) {
+        let writer = &mut *self.writer.lock();
+        let (entries, dropped_count, now) = take_entries();
+        let is_due = is_final || now.abs_diff(writer.batch.complete_until) >= AccessBatch::MAX_INTERVAL_MS;
+        for chunk in entries.chunks(MAX_BATCH_LENGTH) {
+            if writer.batch.entries.len() >= MIN_FILE_LENGTH {
+                writer.start_batch(0);
+            }
+            let previous_length = writer.batch.entries.len();
+            writer.batch.entries.extend_from_slice(chunk);
+            let result = match writer.size < self.max_size {
+                true => self.write_batch(writer, chunk[chunk.len() - 1].recorded_at),
+                false => Err(io::Error::other(format!("the spool holds its limit of {} bytes", self.max_size))),
+            };
+            if let Err(error) = &result {
+                if !writer.is_dropping {
+                    tracing::error!(event = "access_entries_dropped", directory = %self.directory.display(), %error);
+                }
+                // A file without entries only marks the time, so the next one may still replace it.
+                let path = writer.path.take().filter(|_| previous_length == 0);
+                writer.start_batch(0);
+                writer.path = path;
+            }
+            writer.is_dropping = result.is_err();
+        }
+        if dropped_count > 0 {
+            writer.start_batch(dropped_count);
+        }
+        if is_due {
+            if writer.batch.entries.len() >= MIN_FILE_LENGTH {
+                writer.start_batch(0);
+            }
+            writer.batch.is_final |= is_final;
+            // It adds no entry, so the limit does not apply. After a failure, the controller sees the silence.
+            let _ = self.write_batch(writer, now);
+        }
+    }
+
+    fn write_batch(&self, writer: &mut Writer, complete_until: UnixMilliseconds) -> io::Result<()> {
+        (writer.batch.complete_until, writer.file_count) = (complete_until, writer.file_count + 1);
+        let path = self.directory.join(format!("{:016x}-{:016x}.{EXTENSION}", writer.batch.process, writer.file_count));
+        let bytes = weir_directory::encode(&writer.batch);
+        write_private_file(&path, &bytes).map_err(io::Error::other)?;
+        writer.size += bytes.len() as u64;
+        if let Some(previous) = writer.path.replace(path) {
+            writer.size = writer.size.saturating_sub(remove_file(&previous));
+        }
+        Ok(())
+    }
+
+    /// Returns the files of all processes, oldest first.
+    pub fn list_files(&self) -> Vec<PathBuf> {
+        let entries = fs::read_dir(&self.directory).into_iter().flatten().flatten();
+        let entries: Vec<_> = entries.filter(|it| it.path().extension().is_some_and(|it| it == EXTENSION)).collect();
+        let size = entries.iter().filter_map(|entry| Some(entry.metadata().ok()?.len())).sum();
+        self.writer.lock().size = size;
+        let mut paths: Vec<_> = entries.iter().map(fs::DirEntry::path).collect();
+        paths.sort_unstable();
+        paths
+    }
+
+    /// Joins the consecutive files at the start of `paths`, and returns the result with the paths that it has used.
+    pub fn read_batch(&self, paths: &mut vec::IntoIter<PathBuf>) -> Option<(AccessBatch, Vec<PathBuf>)> {
+        let (mut batch, mut used_paths) = (read_file(paths.as_slice().first()?)?, Vec::from_iter(paths.next()));
+        while batch.entries.len() < MAX_BATCH_LENGTH
+            && let Some(next) = paths.as_slice().first().and_then(read_file)
+            && (next.process, next.first_sequence) == (batch.process, batch.get_end_sequence())
+        {
+            (batch.complete_until, batch.is_final) = (next.complete_until, next.is_final);
+            batch.entries.extend(next.entries);
+            used_paths.extend(paths.next());
+        }
+        Some((batch, used_paths))
+    }
+
+    /// A controller has stored `paths`, which hold the entries of `process` below `end_sequence`.
+    pub fn remove_delivered(&self, paths: &[PathBuf], (process, end_sequence): (u64, u64)) {
+        let removed_size: u64 = paths.iter().map(remove_file).sum();
+        let Writer { batch, size, .. } = &mut *self.writer.lock();
+        *size = size.saturating_sub(removed_size);
+        if batch.process == process && (batch.first_sequence..=batch.get_end_sequence()).contains(&end_sequence) {
+            batch.entries.drain(..(end_sequence - batch.first_sequence) as usize);
+            batch.first_sequence = end_sequence;
+        }
+    }
+}
+
+/// A damaged file is renamed, so that it does not hold up the later ones. The controller sees its gap.
+fn read_file(path: &PathBuf) -> Option<AccessBatch> {
+    let result =
+        fs::read(path).and_then(|bytes| weir_directory::decode(&bytes).ok_or(io::ErrorKind::InvalidData.into()));
+    if let Err(error) = &result
+        && error.kind() == io::ErrorKind::InvalidData
+    {
+        tracing::error!(event = "access_file_damaged", path = %path.display());
+        let _ = fs::rename(path, path.with_extension("damaged"));
+    }
+    result.ok()
+}
+
+/// Returns the bytes that it has freed.
+fn remove_file(path: &PathBuf) -> u64 {
+    fs::metadata(path).and_then(|metadata| fs::remove_file(path).map(|()| metadata.len())).unwrap_or(0)
+}
+
+#[cfg(test)]
+mod tests {
+    use weir_directory::{
+        access::{AccessEvent, Accessor},
+        diagnosis::{ClientRelease, ClientReport},
+    };
+
+    use super::*;
+
+    /// The time of each entry is its sequence number.
+    fn append_entries(spool: &Spool, sequences: std::ops::Range<u64>, dropped_count: u64, is_final: bool) {
+        let name = || "a".parse().unwrap();
+        let create_entry = |recorded_at| AccessEntry {
+            recorded_at,
+            accessor: Accessor { user: name(), device: name() },
+            event: AccessEvent::Client(ClientReport::Release(ClientRelease {
+                version: name(),
+                operating_system: name(),
+            })),
+        };
+        spool
+            .append_entries(is_final, || (sequences.clone().map(create_entry).collect(), dropped_count, sequences.end));
+    }
+
+    /// Delivers every file, and returns each batch's process, sequence numbers and `is_final`.
+    fn deliver_files(spool: &Spool) -> Vec<(u64, std::ops::Range<u64>, bool)> {
+        let (mut paths, mut batches) = (spool.list_files().into_iter(), Vec::new());
+        while let Some((batch, used_paths)) = spool.read_batch(&mut paths) {
+            let sequences = batch.first_sequence..batch.get_end_sequence();
+            assert!(batch.entries.iter().map(|entry| entry.recorded_at).eq(sequences.clone()));
+            spool.remove_delivered(&used_paths, (batch.process, sequences.end));
+            batches.push((batch.process, sequences, batch.is_final));
+        }
+        batches
+    }
+
+    #[test]
+    fn the_next_process_delivers_each_entry_once_and_in_order() {
+        let directory = tempfile::tempdir().unwrap();
+        let first = Spool::new(directory.path().into(), 1, 1 << 20);
+        append_entries(&first, 0..10, 0, false);
+        assert_eq!(deliver_files(&first), [(1, 0..10, false)]);
+        (1..100).for_each(|index| append_entries(&first, 10 * index..10 * index + 10, 0, index == 99));
+        assert_eq!(first.list_files().len(), 4);
+        let second = Spool::new(directory.path().into(), 2, 1 << 20);
+        append_entries(&second, 0..5, 0, false);
+        assert_eq!(deliver_files(&second), [(1, 10..1000, true), (2, 0..5, false)]);
+        assert_eq!(deliver_files(&second), []);
+    }
+
+    #[test]
+    fn entries_beyond_either_limit_keep_their_sequence_numbers() {
+        let directory = tempfile::tempdir().unwrap();
+        let spool = Spool::new(directory.path().into(), 1, 1000);
+        append_entries(&spool, 0..5, 5, false);
+        append_entries(&spool, 10..200, 0, false);
+        append_entries(&spool, 200..300, 0, false);
+        assert_eq!(deliver_files(&spool), [(1, 0..5, false), (1, 10..200, false)]);
+        append_entries(&spool, 300..500, 0, false);
+        append_entries(&spool, 500..600, 0, true);
+        assert_eq!(deliver_files(&spool), [(1, 300..500, false), (1, 600..600, true)]);
+    }
+
+    #[test]
+    fn a_damaged_file_does_not_hold_up_the_later_ones() {
+        let directory = tempfile::tempdir().unwrap();
+        let spool = Spool::new(directory.path().into(), 1, 1 << 20);
+        append_entries(&spool, 0..300, 0, false);
+        append_entries(&spool, 300..310, 0, false);
+        fs::write(&spool.list_files()[0], b"\xff").unwrap();
+        assert_eq!([deliver_files(&spool), deliver_files(&spool)].concat(), [(1, 300..310, false)]);
+    }
+}
