@@ -13,7 +13,7 @@ use weir_proto::{
 use weir_runtime::{Clock, get_connection_cost};
 use weir_transport::{DetachedSocket, HandshakePermit, Incoming, LinkTls, RecordLayer, SecureConnection};
 
-use crate::worker::{RelayWorker, WorkerHandle};
+use crate::worker::{RelayWorker, Workers};
 
 /// How long a refused peer gets to read the reason. Closing with its data unread would send a reset instead.
 const REFUSAL_LINGER: Duration = Duration::from_secs(2);
@@ -21,14 +21,14 @@ const REFUSAL_LINGER: Duration = Duration::from_secs(2);
 pub(crate) struct Admission {
     tls: LinkTls,
     shared: Arc<RelayShared>,
-    workers: Arc<[WorkerHandle]>,
+    workers: Arc<Workers>,
     clock: Clock,
 }
 
 type Parts = (DetachedSocket, RecordLayer, Vec<u8>);
 
 impl Admission {
-    pub fn new(identity: &Identity, shared: Arc<RelayShared>, workers: Arc<[WorkerHandle]>, clock: Clock) -> Self {
+    pub fn new(identity: &Identity, shared: Arc<RelayShared>, workers: Arc<Workers>, clock: Clock) -> Self {
         Self { tls: LinkTls::new(&identity.keys.signing), shared, workers, clock }
     }
 
@@ -70,11 +70,11 @@ impl Admission {
 
     /// Returns the connection if the worker refuses it.
     async fn hand_over(&self, hello: Hello, connection: SecureConnection) -> Option<(CloseReason, SecureConnection)> {
-        let worker = &self.workers[usize::from(self.shared.select_worker(self.clock.now(), &hello))];
+        let worker_index = self.shared.select_worker(self.clock.now(), &hello).into();
         let SecureConnection { socket, records, received, peer_key } = connection;
         let parts = (socket.detach().ok()?, records, received);
         let (reason, (socket, records, received)) =
-            worker.handle.call(move |worker| worker.accept(hello, parts)).await??;
+            self.workers.threads.call_worker(worker_index, move |worker| worker.accept(hello, parts)).await??;
         Some((reason, SecureConnection { socket: socket.attach().ok()?, records, received, peer_key }))
     }
 }

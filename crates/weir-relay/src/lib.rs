@@ -1,7 +1,7 @@
 //! Weir's relay: the listener and the worker threads.
 //!
 //! The caller's runtime accepts connections, runs TLS handshakes and checks credentials. It then hands each socket to
-//! a worker thread, which runs one [`weir_proto::relay::Relay`] and never waits for any of that.
+//! a worker, which runs one [`weir_proto::relay::Relay`] and never waits for any of that.
 
 mod address_probe;
 mod admission;
@@ -15,10 +15,14 @@ use weir_directory::{DirectoryError, Identity, Name, NodeReport, Role, StateDire
 pub use weir_proto::relay::RelayConfig;
 use weir_proto::relay::RelayShared;
 pub use weir_runtime::StartError;
-use weir_runtime::{Clock, ControlPlane, HeapTrimmer, NodeState, publish_directory};
+use weir_runtime::{Clock, ControlPlane, FirstThread, HeapTrimmer, NodeState, WorkerThreads, publish_directory};
 use weir_transport::{Dialer, Listener, ListenerConfig, PENDING_HANDSHAKE_BYTES, PendingHandshakes};
 
-use self::{address_probe::AddressProber, admission::Admission, worker::WorkerHandle};
+use self::{
+    address_probe::AddressProber,
+    admission::Admission,
+    worker::{RelayWorker, Workers},
+};
 
 const HOUSEKEEPING_INTERVAL: Duration = Duration::from_millis(500);
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -37,7 +41,7 @@ pub struct RelayOptions {
 /// A running relay. Dropping it stops the relay without draining.
 pub struct Relay {
     shared: Arc<RelayShared>,
-    workers: Arc<[WorkerHandle]>,
+    workers: Arc<Workers>,
     state: NodeState,
     control_plane: ControlPlane,
     pending_handshakes: PendingHandshakes,
@@ -61,10 +65,11 @@ impl Relay {
         let shared = RelayShared::new(clock.now(), identity.clone(), directory, config);
         let directories = state.directory.clone();
         shared.set_directory_observer(move |directory| publish_directory(&directories, directory));
-        let spawn_worker =
-            |index| WorkerHandle::spawn(&shared, index, &clock, &dialer, &state.identity, handshake_bytes);
-        let workers: Arc<[_]> =
-            (0..worker_count).map(spawn_worker).collect::<Result<_, _>>().map_err(StartError::Thread)?;
+        let create_worker = |index| RelayWorker::new(&shared, index, &clock, &dialer, &state.identity, handshake_bytes);
+        let workers: Vec<_> = (0..worker_count).map(create_worker).collect();
+        let loads = workers.iter().map(|worker| worker.load.clone()).collect();
+        let threads = WorkerThreads::start(workers, &clock, FirstThread::Dedicated, true);
+        let workers = Arc::new(Workers { threads: threads.map_err(StartError::Thread)?, loads });
 
         let (pending_handshakes, local_addresses) =
             (listener.pending_handshakes(), listener.local_addresses().to_vec());
@@ -124,11 +129,7 @@ impl Relay {
     }
 
     async fn count_circuits(&self) -> usize {
-        let mut circuit_count = 0;
-        for worker in self.workers.iter() {
-            circuit_count += worker.handle.call(|worker| worker.relay.circuit_count()).await.unwrap_or(0);
-        }
-        circuit_count
+        self.workers.call_all(|worker| worker.relay.circuit_count()).await.into_iter().sum()
     }
 }
 
@@ -140,34 +141,28 @@ async fn forward_renewals(mut identities: tokio::sync::watch::Receiver<Arc<Ident
 
 async fn create_report(
     shared: Arc<RelayShared>,
-    workers: Arc<[WorkerHandle]>,
+    workers: Arc<Workers>,
     address_probes: BTreeMap<(Name, String), bool>,
 ) -> Option<NodeReport> {
-    let (mut circuit_count, mut linked_relay_count) = (0, 0);
-    for worker in workers.iter() {
-        let counts =
-            worker.handle.call(|worker| (worker.relay.circuit_count(), worker.relay.count_linked_relays())).await?;
-        (circuit_count, linked_relay_count) = (circuit_count + counts.0, counts.1.max(linked_relay_count));
-    }
+    let counts = workers.call_all(|worker| (worker.relay.circuit_count(), worker.relay.count_linked_relays())).await;
     Some(NodeReport {
         is_synchronized: shared.is_synchronized(),
         is_draining: shared.is_draining(),
         is_accepting: !shared.is_draining(),
         load_percent: shared.get_load_percent(),
-        circuit_count,
-        linked_relay_count,
+        circuit_count: counts.iter().map(|it| it.0).sum(),
+        linked_relay_count: counts.iter().map(|it| it.1).max()?,
         services: Vec::new(),
         address_probes,
     })
 }
 
-async fn run_housekeeping(shared: Arc<RelayShared>, workers: Arc<[WorkerHandle]>) {
+async fn run_housekeeping(shared: Arc<RelayShared>, workers: Arc<Workers>) {
     let (clock, mut heap_trimmer) = (Clock::default(), HeapTrimmer::default());
     loop {
         tokio::time::sleep(HOUSEKEEPING_INTERVAL).await;
-        let object_count = workers.iter().map(WorkerHandle::get_object_count).sum();
-        heap_trimmer.record_usage(clock.now(), shared.budget().reserved(), object_count);
+        heap_trimmer.record_usage(clock.now(), shared.budget().reserved(), workers.count_objects());
         shared.set_unix_time(weir_runtime::get_unix_seconds());
-        shared.set_cpu_percent(workers.iter().map(WorkerHandle::get_cpu_percent).max().unwrap_or(0));
+        shared.set_cpu_percent(workers.get_cpu_percent());
     }
 }

@@ -7,14 +7,8 @@ use weir_runtime::metrics::Snapshot;
 use crate::Relay;
 
 pub(crate) async fn collect_metrics(relay: &Relay) -> Registry {
-    let (mut workers, mut links) = (Vec::new(), Vec::new());
-    for worker in relay.workers.iter() {
-        let collect =
-            worker.handle.call(|worker| (worker.relay.collect_statistics(), worker.driver.collect_statistics()));
-        let (statistics, link_statistics) = collect.await.unwrap_or_default();
-        links.push((link_statistics, statistics.waiting));
-        workers.push(statistics);
-    }
+    let results = relay.workers.call_all(|it| (it.relay.collect_statistics(), it.driver.collect_statistics())).await;
+    let (links, workers): (Vec<_>, Vec<_>) = results.into_iter().map(|(it, links)| ((links, it.waiting), it)).unzip();
     let sum = |get_value: fn(&RelayStatistics) -> usize| workers.iter().map(get_value).sum::<usize>();
     let (budget, queued_bytes) = (relay.shared.budget(), sum(|it| it.queued_cell_count) * CELL_COST);
     let handshake_count = relay.pending_handshakes.count() + relay.pending_handshakes.count_waiting();
@@ -70,8 +64,9 @@ pub(crate) async fn collect_metrics(relay: &Relay) -> Registry {
     let is_isolated = has_other_relays && sum(|it| it.linked_relay_count) == 0;
     metrics.add_gauge("isolated", "1 while none of the other relays has a link to this one", is_isolated);
     metrics.add_gauge("draining", "1 while the relay shuts down", relay.shared.is_draining());
-    let cpu_percent = relay.workers.iter().map(|worker| worker.get_cpu_percent()).max().unwrap_or(0);
+    let cpu_percent = relay.workers.get_cpu_percent();
     metrics.add_gauge("worker_busy_percent", "How busy the busiest worker was in the last second", cpu_percent);
+    metrics.add_gauge("active_threads", "Threads that run a worker", relay.workers.threads.count_active_threads());
     metrics.add_links(&links);
     metrics.add_expiry_times(&relay.state.identity.borrow(), relay.shared.get_directory().as_deref());
     metrics.into_registry()

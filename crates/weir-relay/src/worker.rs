@@ -1,7 +1,6 @@
-//! A worker thread.
+//! A worker: one relay state machine and its links.
 
 use std::{
-    io,
     sync::{
         Arc,
         atomic::{AtomicU8, AtomicUsize, Ordering::Relaxed},
@@ -15,61 +14,75 @@ use weir_proto::{
     Instant, Node,
     relay::{Relay, RelayShared},
 };
-use weir_runtime::{Clock, Handle, LinkDriver, LinkDriverOptions, Worker, create_channel, run_worker};
+use weir_runtime::{Clock, LinkDriver, LinkDriverOptions, MovableWorker, Worker, WorkerThreads};
 use weir_transport::Dialer;
 
 pub(crate) struct RelayWorker {
     pub relay: Relay,
     pub driver: LinkDriver,
     pub clock: Clock,
-    load: Arc<Load>,
+    pub load: Arc<Load>,
 }
 
 /// What a worker reports about once a second.
 #[derive(Default)]
-struct Load {
+pub(crate) struct Load {
     cpu_percent: AtomicU8,
     /// Links and circuits.
     object_count: AtomicUsize,
 }
 
-pub(crate) struct WorkerHandle {
-    pub handle: Handle<RelayWorker>,
-    load: Arc<Load>,
+pub(crate) struct Workers {
+    pub threads: WorkerThreads<RelayWorker>,
+    /// By worker.
+    pub loads: Vec<Arc<Load>>,
 }
 
-impl WorkerHandle {
+impl Workers {
+    /// Returns each worker's result of `operation`.
+    pub async fn call_all<R: Send + 'static>(&self, operation: fn(&mut RelayWorker) -> R) -> Vec<R> {
+        let mut results = Vec::new();
+        for index in 0..self.loads.len() {
+            results.extend(self.threads.call_worker(index, operation).await);
+        }
+        results
+    }
+
+    /// Of the busiest worker.
+    pub fn get_cpu_percent(&self) -> u8 {
+        self.loads.iter().map(|load| load.cpu_percent.load(Relaxed)).max().unwrap_or(0)
+    }
+
+    pub fn count_objects(&self) -> usize {
+        self.loads.iter().map(|load| load.object_count.load(Relaxed)).sum()
+    }
+}
+
+impl RelayWorker {
     /// `handshake_bytes` is the part of the budget that the worker must leave for pending handshakes.
-    pub fn spawn(
+    pub fn new(
         shared: &Arc<RelayShared>,
         index: u8,
         clock: &Clock,
         dialer: &Dialer,
         identity: &watch::Receiver<Arc<Identity>>,
         handshake_bytes: usize,
-    ) -> io::Result<Self> {
+    ) -> Self {
         let driver = LinkDriver::new(LinkDriverOptions {
             dialer: dialer.clone(),
             identity: identity.clone(),
             dial_runtime: tokio::runtime::Handle::current(),
             reservation: (shared.budget().create_reservation(), handshake_bytes),
         });
-        let (relay, load) = (Relay::new(shared.clone(), index, rand::random()), Arc::<Load>::default());
+        let relay = Relay::new(shared.clone(), index, rand::random());
         let driver = driver.with_send_memory(relay.credit_pool().clone());
-        let worker = RelayWorker { relay, driver, clock: clock.clone(), load: load.clone() };
-        let (handle, commands) = create_channel();
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        let thread = std::thread::Builder::new().name(format!("weir-worker-{index}"));
-        thread.spawn(move || runtime.block_on(run_worker(worker, commands)))?;
-        Ok(Self { handle, load })
+        Self { relay, driver, clock: clock.clone(), load: Arc::default() }
     }
+}
 
-    pub fn get_cpu_percent(&self) -> u8 {
-        self.load.cpu_percent.load(Relaxed)
-    }
-
-    pub fn get_object_count(&self) -> usize {
-        self.load.object_count.load(Relaxed)
+impl MovableWorker for RelayWorker {
+    fn enter_thread(&mut self, thread_index: u8) {
+        self.driver.enter_thread(thread_index);
     }
 }
 

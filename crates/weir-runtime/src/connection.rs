@@ -60,6 +60,8 @@ pub(crate) struct ConnectionIo {
     pub carried_size: usize,
     pub is_read_queued: bool,
     pub is_write_queued: bool,
+    /// The thread whose runtime watches the socket.
+    thread_index: u8,
 }
 
 #[derive(Default)]
@@ -72,7 +74,13 @@ pub(crate) struct ReadResult {
 }
 
 impl ConnectionIo {
-    pub fn new(socket: Socket, records: RecordLayer, received: Vec<u8>, waker: TokenWaker<Token>) -> Self {
+    pub fn new(
+        socket: Socket,
+        records: RecordLayer,
+        received: Vec<u8>,
+        waker: TokenWaker<Token>,
+        thread_index: u8,
+    ) -> Self {
         waker.wake();
         Self {
             socket,
@@ -92,6 +100,7 @@ impl ConnectionIo {
             carried_size: 0,
             is_read_queued: false,
             is_write_queued: false,
+            thread_index,
         }
     }
 
@@ -102,11 +111,12 @@ impl ConnectionIo {
         unsent_cost + if self.has_partial_record() && !self.is_tunnel() { MAX_RECORD_SIZE } else { 0 }
     }
 
-    /// A tunnel stays where it was dialed.
-    pub fn move_to_current_runtime(&mut self) {
-        if let Socket::Tcp(stream) = &mut self.socket {
+    /// Moves the socket to the runtime of the current thread, which has `thread_index`. A tunnel stays where it was dialed.
+    pub fn enter_thread(&mut self, thread_index: u8) {
+        if std::mem::replace(&mut self.thread_index, thread_index) != thread_index
+            && let Socket::Tcp(stream) = &mut self.socket
+        {
             weir_transport::local_socket::move_to_current_runtime(stream);
-            self.waker.wake();
         }
     }
 

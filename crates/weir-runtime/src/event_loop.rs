@@ -11,7 +11,7 @@ use weir_proto::Instant;
 
 use crate::{Clock, timer::Timer};
 
-const COMMANDS_PER_ROUND: usize = 64;
+pub(crate) const COMMANDS_PER_ROUND: usize = 64;
 const LOAD_INTERVAL: Duration = Duration::from_secs(1);
 const RECENT_LOAD_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -39,7 +39,7 @@ pub trait Worker: Send + 'static {
     }
 }
 
-type Command<W> = Box<dyn FnOnce(&mut W) + Send>;
+pub(crate) type Command<W> = Box<dyn FnOnce(&mut W) + Send>;
 
 /// Runs closures on a worker, between its rounds. The queue is unbounded, so each caller bounds its own use.
 pub struct Handle<W>(mpsc::UnboundedSender<Command<W>>);

@@ -16,6 +16,7 @@ mod ready;
 mod scratch;
 mod send_memory;
 mod timer;
+mod worker_threads;
 
 pub use clock::Clock;
 pub use connection::get_connection_cost;
@@ -26,3 +27,4 @@ pub use link_driver::{LinkDriver, LinkDriverOptions, LinkStatistics};
 pub use ready::{ReadyQueue, TokenWaker};
 pub use scratch::{SCRATCH_SIZE, with_scratch};
 pub use weir_enrollment::get_unix_seconds;
+pub use worker_threads::{FirstThread, MovableWorker, WorkerThreads};

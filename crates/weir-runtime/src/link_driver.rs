@@ -126,6 +126,7 @@ pub struct LinkDriver {
     last_dial_error: Option<DialError>,
     path_checker: PathChecker,
     send_limiter: Option<SendLimiter>,
+    thread_index: u8,
 }
 
 impl LinkDriver {
@@ -149,6 +150,7 @@ impl LinkDriver {
             statistics: LinkStatistics::default(),
             last_dial_error: None,
             send_limiter: None,
+            thread_index: 0,
         }
     }
 
@@ -205,13 +207,9 @@ impl LinkDriver {
         }
     }
 
-    /// For a driver that another thread has taken over.
-    pub fn move_to_current_runtime(&mut self) {
-        for slot in self.links.values_mut().flatten().flatten() {
-            if let Slot::Open(io, _) = slot {
-                io.move_to_current_runtime();
-            }
-        }
+    /// Names the thread of the next rounds. Each socket moves to that thread's runtime when it next has an event.
+    pub fn enter_thread(&mut self, thread_index: u8) {
+        self.thread_index = thread_index;
     }
 
     /// Takes over an established connection. On an error the caller reports the failure to its node.
@@ -231,7 +229,7 @@ impl LinkDriver {
         if let Some(name) = select_congestion_control(token.1) {
             platform::prefer_congestion_control(&socket, name);
         }
-        let io = ConnectionIo::new(socket, records, received, self.ready.create_waker(token));
+        let io = ConnectionIo::new(socket, records, received, self.ready.create_waker(token), self.thread_index);
         if !self.reserve_buffers(io.get_buffer_cost(), BufferPriority::Neighbor) {
             return Err(io::ErrorKind::OutOfMemory.into());
         }
@@ -292,7 +290,7 @@ impl LinkDriver {
         for _ in 0..self.reads.count_urgent() {
             self.reads.pop_urgent().into_iter().for_each(|token| self.take_read_turn(node, clock, token));
         }
-        let mut tokens = std::mem::take(&mut self.tokens);
+        let (mut tokens, thread_index) = (std::mem::take(&mut self.tokens), self.thread_index);
         self.ready.take_tokens(&mut tokens);
         for token in tokens.drain(..) {
             let Some(io) = self.get_io(token) else {
@@ -300,6 +298,7 @@ impl LinkDriver {
                 continue;
             };
             io.waker.rearm();
+            io.enter_thread(thread_index);
             let (is_write_blocked, is_read_queued) = (io.is_write_blocked(), io.is_read_queued);
             if !is_read_queued {
                 let is_urgent = classify_connection(node, token) == TrafficClass::Urgent;

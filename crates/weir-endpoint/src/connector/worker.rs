@@ -54,11 +54,10 @@ impl ConnectorWorker {
         Self { node, driver, context, targets, identity, bulk_sessions: VecDeque::new(), thread_index: 0 }
     }
 
-    /// Links move to the current thread's runtime at once, and each service socket when it is next served.
+    /// Each socket moves to the current thread's runtime when it is next served.
     pub fn enter_thread(&mut self, thread_index: u8) {
-        if std::mem::replace(&mut self.thread_index, thread_index) != thread_index {
-            self.driver.move_to_current_runtime();
-        }
+        self.thread_index = thread_index;
+        self.driver.enter_thread(thread_index);
     }
 
     pub fn adopt_update(&mut self, update: Option<Update>) -> Result<Option<Arc<Directory>>, DirectoryError> {
