@@ -49,7 +49,13 @@ impl Simulation {
         let host = self.workers[worker].host;
         let statistics = match &mut self.workers[worker].machine {
             Machine::Client(client) => Some(client.engine().collect_statistics()),
-            Machine::Connector(connector) => Some(connector.shared().collect_statistics()),
+            Machine::Connector(connector) => {
+                let (audited, counted) =
+                    (connector.shared().audit_statistics(), connector.shared().collect_statistics());
+                let [expected, actual] = [&audited, &counted].map(|it| (it.stream_count, it.buffered_bytes));
+                ensure!(actual == expected, "the metrics have {counted:?}, and the sessions {audited:?}");
+                Some(audited)
+            }
             _ => None,
         };
         // A dishonest peer can answer a request without acknowledging its data.

@@ -39,8 +39,6 @@ const MEASUREMENT_INTERVAL: Duration = Duration::from_secs(300);
 const MEASUREMENT_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 /// How long a stopping connector without streams waits for its clients to confirm that they send no more.
 const DRAIN_REPLY_TIMEOUT: Duration = Duration::from_secs(5);
-/// Clients whose sessions are summarized between two rounds of the event loop.
-const SUMMARY_BATCH_SIZE: usize = 512;
 
 type ServiceGauges = Family<[(&'static str, String); 1], Gauge>;
 type AuditCheck = Arc<parking_lot::Mutex<fn() -> bool>>;
@@ -245,16 +243,7 @@ fn create_rate_limits(targets: &TargetSettings) -> RateLimits {
 }
 
 async fn summarize_sessions(shared: Arc<ConnectorShared>) -> Option<Vec<SessionSummary>> {
-    let (mut sessions, mut cursor) = (Vec::new(), None);
-    loop {
-        let (batch, next) = shared.summarize_sessions(cursor, SUMMARY_BATCH_SIZE);
-        sessions.extend(batch);
-        cursor = next;
-        if cursor.is_none() {
-            return Some(sessions);
-        }
-        tokio::task::yield_now().await;
-    }
+    tokio::task::spawn_blocking(move || shared.summarize_sessions()).await.ok()
 }
 
 async fn run_housekeeping(

@@ -359,6 +359,7 @@ impl Client {
         self.build_count -= usize::from(!state.is_ready());
         if let Some(session) = self.sessions.get_mut(state.session) {
             session.builds.retain(|&build| build != key);
+            session.open_backoff.has_busy_build |= reason == Reason::Busy;
         }
         self.engine.remove_circuit(now, &mut self.links, key, &Teardown::new(reason));
         Some(state)

@@ -1,9 +1,12 @@
 //! Assigns each new stream to a session, and moves it to another replica when that is safe.
 
+mod open_backoff;
+
 use std::time::Duration;
 
 use weir_directory::{Destination, Name};
 
+pub(super) use self::open_backoff::OpenBackoff;
 use super::{Client, credentials::is_outdated, failures::SITE_OFFLINE_TIMEOUT};
 use crate::{
     Instant,
@@ -159,13 +162,30 @@ impl Client {
             Ok(session) => session,
             Err(reason) => return self.engine.end_stream(now, key, Outcome::Refused(reason)),
         };
+        if let Some(connector) = self.engine.sessions[session].peer.clone()
+            && !self.sessions[session].open_backoff.take_permit(now)
+        {
+            return self.skip_busy_connector(now, key, connector);
+        }
         self.requests[key].precedes_outage = !self.attach_stream(now, key, session);
         if let Some(subflow) = self.engine.sessions[session].preferred() {
             self.watch_link(now, self.circuits[subflow.circuit].link);
         }
+        if self.sessions[session].token.is_none() && self.sessions[session].open_backoff.has_busy_build {
+            self.wake_session(session, now);
+        }
         if self.engine.sessions[session].streams.len() == 1 {
             self.wake_session(session, now + super::SETTLED_TICK_INTERVAL);
         }
+    }
+
+    /// Continues as if `connector` had refused the stream.
+    fn skip_busy_connector(&mut self, now: Instant, key: StreamKey, connector: Name) {
+        let request = &mut self.requests[key];
+        request.attempts.refusals.push(connector.clone());
+        (request.attempts.last_refusal, request.pending_refusal) =
+            (Some((Reason::Busy, connector)), Some(Reason::Busy));
+        if self.has_untried_replica(key) { self.route_stream(now, key) } else { self.finish_round(now, key) }
     }
 
     fn defer_stream(&mut self, key: StreamKey, lookup_at: Instant) {
@@ -406,6 +426,9 @@ impl Client {
         attempts.retry_period = attempts.retry_period.or(retry_timeout.map(|timeout| (now, now + timeout)));
         self.requests[key].pending_refusal = Some(final_reason);
         self.engine.restart_stream(now, key);
+        if reason == Reason::Busy {
+            self.sessions[session_key].open_backoff.record_refusal(now, &mut self.rng);
+        }
         if reason == Reason::Draining && self.sessions[session_key].is_accepting {
             self.stop_accepting(now, session_key);
         }
@@ -432,6 +455,11 @@ impl Client {
     /// Forgets the request of a stream that has opened or closed.
     pub(super) fn finish_request(&mut self, event: &mut StreamEvent) {
         let (StreamEvent::Opened(key) | StreamEvent::Closed(key, ..)) = *event else { return };
+        if let StreamEvent::Opened(_) = event
+            && let Some(state) = self.engine.streams.get(key).and_then(|stream| self.sessions.get_mut(stream.session?))
+        {
+            state.open_backoff.record_acceptance();
+        }
         let refusal = self.requests.remove(key).and_then(|request| request.attempts.last_refusal);
         // The stream has left the session of the connector that refused it.
         if let (StreamEvent::Closed(_, _, report), Some((_, connector))) = (event, refusal) {

@@ -7,7 +7,7 @@ use weir_directory::{Name, path::Path};
 
 use super::{
     Client, Route, copies::CopyPolicy, degradation::DegradedPeriod, moves::MoveHistory, observations::ConnectorWatch,
-    reviews::Review,
+    requests::OpenBackoff, reviews::Review,
 };
 use crate::{
     Instant,
@@ -28,6 +28,7 @@ pub(super) struct SessionState {
     pub next_subflow_id: u32,
     /// Spaces builds after failed ones.
     pub backoff: Backoff,
+    pub open_backoff: OpenBackoff,
     pub degraded_period: DegradedPeriod,
     pub review: Review,
     pub moves: MoveHistory,
@@ -63,6 +64,7 @@ impl Client {
             builds: Vec::new(),
             next_subflow_id: 0,
             backoff: Backoff::default(),
+            open_backoff: OpenBackoff::default(),
             degraded_period: DegradedPeriod::default(),
             review: Review::default(),
             moves: MoveHistory::default(),
@@ -162,6 +164,7 @@ impl Client {
         let steps = [
             Self::review_lease,
             Self::review_opens,
+            Self::shed_opens,
             Self::review_endorsement,
             Self::check_circuits,
             Self::select_preferred,

@@ -39,6 +39,7 @@ impl Dispatcher {
         let had_events = session.engine.has_events();
         let result = operation(session);
         session.update_parking();
+        session.invalidate_statistics(handle);
         self.route_link_commands(session);
         self.schedule_timer(session);
         // Earlier events have put the session in a queue already.

@@ -29,8 +29,10 @@ pub(super) enum Message {
     Serve(Weak<Mutex<ConnectorSession>>),
     /// The stream's turn to connect to its service has come.
     Connect(Weak<Mutex<ConnectorSession>>, StreamKey),
-    /// At this time the stream had waited too long for an overloaded path.
+    /// At this time the stream had waited too long for its admission.
     Refuse(Weak<Mutex<ConnectorSession>>, StreamKey, crate::Instant),
+    /// A new stream waits for the worker's next round.
+    Admit,
     /// A quota ends the session, unless it has resumed meanwhile.
     Evict(Weak<Mutex<ConnectorSession>>),
     /// Shared state has changed, so the worker should not wait for its next tick.

@@ -5,6 +5,7 @@
 //! worker also serves its sockets, so that lock is rarely contended. See `journal/connector-workers.md`.
 
 mod access;
+mod admission;
 mod attachments;
 mod client_reports;
 mod dispatcher;
@@ -14,13 +15,14 @@ mod handover;
 mod handshakes;
 mod inbox;
 mod leases;
-mod open_throttle;
 mod parking;
 mod renewal;
 mod report;
 mod services;
 mod session;
 mod shared;
+mod statistics;
+mod sweeps;
 mod teardowns;
 
 use std::{
@@ -45,6 +47,7 @@ pub use self::{
 use self::{
     dispatcher::Dispatcher,
     inbox::{LinkCommand, Message},
+    sweeps::{Sweep, Sweeps},
     teardowns::LostCircuits,
 };
 use crate::{
@@ -58,7 +61,6 @@ use crate::{
 
 const HANDSHAKE_COST: Duration = Duration::from_micros(250);
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
-const SWEEP_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(Debug, Clone)]
 pub struct ConnectorConfig {
@@ -131,7 +133,7 @@ pub struct Connector {
     handshakes: HandshakeQueue<LinkCircuitKey>,
     lost_circuits: VecDeque<LostCircuits>,
     tick_at: Instant,
-    sweep_at: Instant,
+    sweeps: Sweeps,
 }
 
 impl Connector {
@@ -148,7 +150,7 @@ impl Connector {
             handshakes: HandshakeQueue::new(HANDSHAKE_COST),
             lost_circuits: VecDeque::new(),
             tick_at: Instant::ZERO,
-            sweep_at: Instant::ZERO,
+            sweeps: Sweeps::default(),
             shared,
         }
     }
@@ -165,10 +167,11 @@ impl Connector {
         self.shared.cpu_percents[usize::from(self.worker_index)].store(percent, Relaxed);
     }
 
-    /// Adopts a newer directory for all workers, and cuts the streams that it no longer allows.
+    /// Adopts a newer directory for all workers, and starts to cut the streams that it no longer allows.
     pub fn apply_update(&mut self, now: Instant, update: Update) -> Result<(), DirectoryError> {
         self.shared.replace_directory(update)?;
-        self.use_all_sessions(|session| session.enforce_directory(now));
+        self.sweeps.start_sweep(Sweep::Directory);
+        self.continue_sweeps(now);
         Ok(())
     }
 
@@ -177,7 +180,7 @@ impl Connector {
         self.dispatcher.use_session(handle, operation)
     }
 
-    /// Does the same for the sessions of all workers, one at a time.
+    /// Does the same for the sessions of all workers, one at a time. A connector that still serves streams uses a sweep.
     pub fn use_all_sessions(&mut self, mut operation: impl FnMut(&mut ConnectorSession)) {
         self.shared.list_sessions().iter().for_each(|handle| self.use_session(handle, &mut operation));
     }
@@ -216,6 +219,7 @@ impl Connector {
                     let Some(handle) = session.upgrade().map(SessionHandle) else { continue };
                     self.use_session(&handle, |session| session.review_lease(now, Some(Reason::Evicted)));
                 }
+                Message::Admit => {}
                 Message::Tick => self.tick_at = Instant::ZERO,
             }
         }
@@ -246,11 +250,6 @@ impl Connector {
         self.maintain_drain(now);
         if self.worker_index == 0 {
             self.maintain_shared_state(now);
-            self.shared.services.lock().release_deferred(now);
-        }
-        if now >= self.sweep_at {
-            self.sweep_at = now + SWEEP_INTERVAL;
-            self.sweep_circuits(now);
         }
         self.maintain_attachments(now);
         self.send_renewal();
@@ -261,15 +260,9 @@ impl Connector {
         self.shared.synchronization.lock().update(now, directory.as_deref());
         self.update_observations(now);
         self.expire_unjoined_circuits(now);
-    }
-
-    /// Visits only the sessions that have a circuit, so a parked one costs nothing.
-    fn sweep_circuits(&mut self, now: Instant) {
-        let directory = self.shared.get_directory();
-        let is_directory_expired = directory.is_some_and(|it| self.shared.get_unix_time() >= it.head().expires_at);
-        for (handle, _) in self.circuits.keys().filter_map(|key| find_session(&self.circuits, key)) {
-            self.dispatcher.use_session(handle, |session| session.enforce_expiry(now, is_directory_expired));
-        }
+        self.shared.services.lock().admission.run_tick(now);
+        self.shared.recount_oldest_sessions();
+        self.sweeps.run_tick(now);
     }
 }
 
@@ -277,7 +270,7 @@ impl Drop for Connector {
     /// Sessions refer to the shared state that lists them. Workers end together, so any of them breaks that cycle.
     fn drop(&mut self) {
         let registry = &mut *self.shared.registry.lock();
-        (registry.clients, registry.sessions) = Default::default();
+        (registry.clients, registry.sessions, *self.shared.statistics.lock()) = Default::default();
     }
 }
 
@@ -299,13 +292,15 @@ impl Node for Connector {
             self.tick_at = (now + Duration::from_micros(1)).round_up(TICK_INTERVAL);
             self.run_tick(now);
         }
-        let has_more_handshakes = self.run_handshakes(now);
+        self.continue_sweeps(now);
+        let has_more_work = self.admit_waiting_streams(now) | self.run_handshakes(now);
         self.process_link_events(now);
-        self.remove_lost_circuits(now) || has_more_handshakes
+        self.remove_lost_circuits(now) || has_more_work
     }
 
     fn next_deadline(&self) -> Instant {
-        let own_deadline = if self.lost_circuits.is_empty() { self.tick_at } else { Instant::ZERO };
+        let is_idle = self.lost_circuits.is_empty() && self.sweeps.find_due_sweep().is_none();
+        let own_deadline = if is_idle { self.tick_at } else { Instant::ZERO };
         own_deadline.min(self.links.next_deadline()).min(self.dispatcher.next_deadline())
     }
 

@@ -1,11 +1,11 @@
 //! Describes the connector for `weir admin` and for metrics.
 
-use std::ops::Bound;
-
-use weir_directory::{Name, NodeReport, SessionSummary};
+use weir_directory::{NodeReport, SessionSummary};
 
 use super::{ConnectorShared, SessionHandle};
-use crate::endpoint::EngineStatistics;
+
+/// Sessions that are listed under one lock of the registry, for which handshakes wait.
+const SUMMARY_BATCH_SIZE: usize = 512;
 
 impl ConnectorShared {
     pub fn create_report(&self) -> NodeReport {
@@ -21,28 +21,21 @@ impl ConnectorShared {
         }
     }
 
-    /// Visits every stream, so it is for a metrics scrape and not for the event loop.
-    pub fn collect_statistics(&self) -> EngineStatistics {
-        let add_session = |statistics, handle: &SessionHandle| handle.0.lock().engine.add_statistics(statistics);
-        self.list_sessions().iter().fold(EngineStatistics::default(), add_session)
-    }
-
     /// Includes streams that have closed locally and have not told the far end.
     pub fn count_streams(&self) -> usize {
         self.registry.lock().clients.values().map(|client| client.account.count_streams()).sum()
     }
 
-    /// Summarizes the sessions of up to `client_count` clients whose names follow `cursor`, so that the caller can serve
-    /// traffic between calls. Returns the next cursor, or `None` at the end.
-    pub fn summarize_sessions(&self, cursor: Option<Name>, client_count: usize) -> (Vec<SessionSummary>, Option<Name>) {
-        let (mut handles, mut last_name) = (Vec::new(), None);
-        let (start, registry) = (cursor.map_or(Bound::Unbounded, Bound::Excluded), self.registry.lock());
-        for (name, client) in registry.clients.range((start, Bound::Unbounded)).take(client_count) {
-            handles.extend(client.sessions.values().map(|number| registry.sessions[number].clone()));
-            last_name = Some(name.clone());
+    /// Visits every session, so it must not run on a worker's thread.
+    pub fn summarize_sessions(&self) -> Vec<SessionSummary> {
+        let (mut summaries, mut cursor) = (Vec::new(), Some(0));
+        while let Some(number) = cursor {
+            let handles;
+            (handles, cursor) = self.list_session_batch(number, u64::MAX, SUMMARY_BATCH_SIZE);
+            summaries.extend(handles.iter().filter_map(summarize_session));
         }
-        drop(registry);
-        (handles.iter().filter_map(summarize_session).collect(), last_name)
+        summaries.sort_by(|left, right| left.identity.cmp(&right.identity));
+        summaries
     }
 }
 

@@ -9,9 +9,9 @@ use std::{
 use weir_directory::{AdmissionError, Destination, Name, ServiceHealth};
 
 use super::{
-    ConnectorSession, ConnectorShared,
+    Connector, ConnectorSession, ConnectorShared,
+    admission::{Admission, Decision, OpenRequest},
     inbox::{Message, SessionAddress},
-    open_throttle::OpenThrottle,
 };
 use crate::{
     Instant,
@@ -45,10 +45,9 @@ pub(super) struct Services {
     /// Those of them whose host refused the last connect, so that another attempt delays no stream.
     refusing: BTreeSet<Name>,
     is_audit_log_blocked: bool,
-    throttle: OpenThrottle,
-    /// The streams that wait for the throttle, by ticket.
-    deferred: BTreeMap<u64, (Instant, Name, Arc<SessionAddress>, StreamKey)>,
-    /// The tickets of those that have expired there, until their streams close.
+    /// With each stream's service.
+    pub admission: Admission<(Name, Arc<SessionAddress>, StreamKey)>,
+    /// The tickets of the streams that it has refused, until they close.
     refused: BTreeSet<u64>,
     last_ticket: u64,
 }
@@ -74,25 +73,10 @@ impl Services {
     fn return_ticket(&mut self, service: &Name, ticket: u64) {
         let Some(state) = self.states.get_mut(service) else { return };
         let was_waiting = state.waiting.remove(&ticket).is_some()
-            || self.deferred.remove(&ticket).is_some()
+            || self.admission.cancel_open(ticket)
             || self.refused.remove(&ticket);
         state.connecting_count -= usize::from(!was_waiting);
         self.start_waiting_connects(service);
-    }
-
-    /// The newest go first, because the applications of the oldest are the most likely to have given up.
-    pub fn release_deferred(&mut self, now: Instant) {
-        self.throttle.adjust_rate(now);
-        while let Some(entry) = self.deferred.last_entry().filter(|_| self.throttle.admit_deferred(now)) {
-            let (ticket, (_, service, address, key)) = entry.remove_entry();
-            self.states.entry(service.clone()).or_default().waiting.insert(ticket, (address, key));
-            self.start_waiting_connects(&service);
-        }
-        while let Some(entry) = self.deferred.first_entry().filter(|it| self.throttle.is_expired(now, it.get().0)) {
-            let (_, _, address, key) = entry.get();
-            address.get_inbox().post_message(Message::Refuse(address.session.clone(), *key, now));
-            self.refused.insert(entry.remove_entry().0);
-        }
     }
 
     fn start_waiting_connects(&mut self, service: &Name) {
@@ -103,6 +87,33 @@ impl Services {
             state.connecting_count += 1;
             address.get_inbox().post_message(Message::Connect(address.session.clone(), key));
         }
+    }
+}
+
+impl Connector {
+    /// Connects or refuses a round's share of the waiting streams. Returns whether more may be due.
+    pub(super) fn admit_waiting_streams(&mut self, now: Instant) -> bool {
+        let mut services = self.shared.services.lock();
+        let decisions = services.admission.start_round(now, self.worker_index);
+        if decisions.is_empty() {
+            return false;
+        }
+        for decision in decisions {
+            match decision {
+                Decision::Connect(ticket, (service, address, key)) => {
+                    services.states.entry(service.clone()).or_default().waiting.insert(ticket, (address, key));
+                    services.start_waiting_connects(&service);
+                }
+                Decision::Refuse(ticket, (_, address, key)) => {
+                    services.refused.insert(ticket);
+                    address.get_inbox().post_message(Message::Refuse(address.session.clone(), key, now));
+                }
+                Decision::WakeWorker(index) => self.shared.inboxes[usize::from(index)].post_message(Message::Admit),
+            }
+        }
+        drop(services);
+        self.receive_messages(now);
+        true
     }
 }
 
@@ -188,8 +199,11 @@ impl ConnectorSession {
         services.stream_count += 1;
         self.engine.streams[key].has_replica = has_replica;
         self.connect_tickets.insert(key, services.last_ticket);
-        if !services.throttle.admit_open(now, self.engine.sessions[self.key].get_path_load(now)) {
-            services.deferred.insert(services.last_ticket, (now, service.clone(), self.address.clone(), key));
+        let worker_index = self.find_preferred_circuit().map_or(0, |circuit| circuit.worker_index);
+        let load = self.engine.estimate_open_load(now, self.key);
+        let request = OpenRequest { ticket: services.last_ticket, identity, worker_index, load };
+        if services.admission.admit_open(now, request, (service.clone(), self.address.clone(), key)).is_none() {
+            self.shared.inboxes[usize::from(worker_index)].post_message(Message::Admit);
         } else if state.connecting_count < limits.max_pending_connects && state.waiting.is_empty() {
             state.connecting_count += 1;
             self.engine.push_event(StreamEvent::Connect(key, service.clone()));
@@ -247,7 +261,10 @@ impl ConnectorSession {
             let mut services = self.shared.services.lock();
             services.stream_count -= 1;
             services.states.get_mut(&report.service).into_iter().for_each(|state| state.stream_count -= 1);
-            self.connect_tickets.remove(key).into_iter().for_each(|it| services.return_ticket(&report.service, it));
+            match self.connect_tickets.remove(key) {
+                Some(ticket) => services.return_ticket(&report.service, ticket),
+                None => services.admission.record_close(),
+            }
         }
         Some(event)
     }

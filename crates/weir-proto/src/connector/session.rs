@@ -22,6 +22,7 @@ use super::{
     inbox::{LinkCommand, SessionAddress},
     parking::ParkingKey,
     shared::ClientState,
+    statistics::SessionStatistics,
 };
 use crate::{
     Instant,
@@ -72,6 +73,7 @@ pub struct ConnectorSession {
     pub(super) timer: (Instant, u8),
     /// The index of the worker that has queued the session for its events, until the driver asks for one.
     pub(super) queued_at: Option<u8>,
+    pub(super) statistics: SessionStatistics,
     /// The driver's sockets, which the same lock covers.
     pub driver_state: Option<Box<dyn Any + Send>>,
 }
@@ -125,6 +127,7 @@ impl SessionHandle {
                 teardowns: Vec::new(),
                 timer: (Instant::NEVER, 0),
                 queued_at: None,
+                statistics: SessionStatistics::default(),
                 driver_state: None,
             };
             session.engine.sessions[key].lease = session.select_lease(None);

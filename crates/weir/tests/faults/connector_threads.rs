@@ -1,9 +1,6 @@
 //! A connector's workers change threads under load, and no stream notices.
 
-use std::{
-    fs,
-    time::{Duration, SystemTime},
-};
+use std::fs;
 
 use rustix::process::Signal;
 
@@ -58,23 +55,22 @@ fn count_stream_outcomes(load: Load) -> (u64, u64) {
     (report.classes.values().map(|it| it.finished).sum(), refused_count)
 }
 
-/// The open loops fill the CPUs. After 5 s of overload, the connector may refuse streams that have waited 2 s.
+/// The open loops fill the CPUs. Once an open has waited 1.5 s, the connector and the client may refuse others.
 #[test]
-fn overloaded_connector_refuses_only_streams_that_have_waited() {
+fn overloaded_connector_refuses_streams_only_as_busy_and_after_a_wait() {
     run_scenario(ARGUMENTS, |mut scenario| {
-        let (mut refused_counts, started_at) = ([0; 3], SystemTime::now());
+        let mut refused_counts = [0; 3];
         move_workers(&mut scenario, "--open-loops 32", |loads| {
             let counts = loads.map(count_stream_outcomes);
-            let (completed_count, refused_count) = counts.iter().fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
-            assert!(completed_count > refused_count, "completed and refused streams of each client: {counts:?}");
+            assert!(counts.iter().all(|it| it.0 > 0), "completed and refused streams of each client: {counts:?}");
             refused_counts.iter_mut().zip(counts).for_each(|(total, (_, count))| *total += count);
         });
         println!("measured connector threads: {refused_counts:?} streams refused");
-        for (client_index, count) in (1..).zip(refused_counts) {
-            for refusal in scenario.get_client(client_index).wait_for_events("stream_refused", count as usize) {
-                assert!(refusal["reason"] == "busy" && refusal["age_ms"].as_u64() >= Some(2000), "{refusal}");
-                assert!(paths::parse_timestamp(&refusal) >= started_at + Duration::from_secs(5), "{refusal}");
-            }
-        }
+        let read_refusals =
+            |(index, count)| scenario.get_client(index).wait_for_events("stream_refused", count as usize);
+        let refusals: Vec<_> = (1..).zip(refused_counts).flat_map(read_refusals).collect();
+        assert!(refusals.iter().all(|refusal| refusal["reason"] == "busy"), "{refusals:?}");
+        let longest_wait = refusals.iter().map(|refusal| refusal["age_ms"].as_u64().unwrap()).max();
+        assert!(longest_wait.is_none_or(|age_ms| age_ms >= 1500), "{longest_wait:?}");
     });
 }

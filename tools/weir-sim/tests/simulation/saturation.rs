@@ -3,7 +3,7 @@
 use std::{cell::RefCell, rc::Rc, time::Duration};
 
 use weir_directory::Role;
-use weir_proto::wire::{CELL_SIZE, CpuLoad, Item, Lane, RunHeader, read_item};
+use weir_proto::wire::{CELL_SIZE, CpuLoad, Item, Lane, Outcome, Reason, RunHeader, read_item};
 use weir_sim::{AccessLink, Degradation, Expectation, Failure, Fault, HostId, Simulation, StreamHandle, StreamPlan};
 
 use crate::{credit::count_read_bytes, support::*};
@@ -185,23 +185,76 @@ fn a_short_request_does_not_wait_for_its_clients_long_turn() -> TestResult {
     Ok(())
 }
 
-/// Returns how many of 2,000 streams that start within 8 s complete.
-fn count_completed_streams(load: CpuLoad) -> Result<usize, Failure> {
-    let (mut simulation, client) = start_simulation(create_topology(3), 1)?;
-    (simulation.expectation, simulation.steps_per_conservation_check) = (Expectation::Safety, 1000);
-    simulation.cpu_loads.insert(simulation.topology().select_hosts(Role::Relay)[0], load);
-    for index in 0..2000 {
-        simulation.add_stream(StreamPlan { start_delay: millis(4) * index, ..StreamPlan::upload(client, 0, 1) });
-    }
-    simulation.run_for(seconds(11))?;
-    simulation.run_until_closed(Duration::ZERO)?;
-    Ok(simulation.streams().iter().filter(|stream| stream.is_complete()).count())
+/// Adds a request of `client` every `interval`, for `duration`.
+fn add_requests(
+    simulation: &mut Simulation,
+    client: HostId,
+    interval: Duration,
+    duration: Duration,
+) -> Vec<StreamHandle> {
+    let delays = (0..).map(|index| interval * index).take_while(|&delay| delay < duration);
+    delays
+        .map(|start_delay| simulation.add_stream(StreamPlan { start_delay, ..StreamPlan::upload(client, 0, 1) }))
+        .collect()
+}
+
+fn count_completed_streams(simulation: &Simulation, handles: &[StreamHandle]) -> usize {
+    handles.iter().filter(|&&handle| simulation.get_stream(handle).is_complete()).count()
 }
 
 #[test]
-fn only_an_overloaded_path_refuses_streams_and_no_backlog_remains() -> TestResult {
-    assert_eq!(count_completed_streams(CpuLoad::Saturated)?, 2000);
-    let completed_count = count_completed_streams(CpuLoad::Overloaded)?;
-    assert!((900..1400).contains(&completed_count), "{completed_count}");
+fn a_saturated_path_refuses_no_stream() -> TestResult {
+    let (mut simulation, client) = start_simulation(create_topology(3), 1)?;
+    simulation.steps_per_conservation_check = 1000;
+    simulation.cpu_loads.insert(simulation.topology().select_hosts(Role::Relay)[0], CpuLoad::Saturated);
+    let requests = add_requests(&mut simulation, client, millis(4), seconds(8));
+    simulation.run_for(seconds(9))?;
+    assert_eq!(count_completed_streams(&simulation, &requests), 2000);
+    Ok(())
+}
+
+/// Ten clients open 50 streams a second each, and ten others one. An overload that no throttle ends admits 100.
+#[test]
+fn an_overload_refuses_only_its_cause_within_2_seconds_and_ends_within_3() -> TestResult {
+    for (role, connector_count) in [(Role::Relay, 1), (Role::Relay, 2), (Role::Connector, 1)] {
+        let mut topology = create_topology(3);
+        (1..connector_count).for_each(|_| _ = topology.add_connector(0, 0));
+        let clients: Vec<_> = (0..20).map(|_| topology.add_client(0, AccessLink::BROADBAND)).collect();
+        let (mut simulation, _) = start_simulation(topology, 1)?;
+        (simulation.expectation, simulation.steps_per_conservation_check) = (Expectation::Safety, 1000);
+        let (host, (light_clients, heavy_clients)) =
+            (simulation.topology().select_hosts(role)[0], clients.split_at(10));
+        let add_group = |simulation: &mut Simulation, clients: &[HostId], interval, duration| -> Vec<_> {
+            clients.iter().flat_map(|&client| add_requests(simulation, client, interval, duration)).collect()
+        };
+        let light = add_group(&mut simulation, light_clients, seconds(1), seconds(14));
+        simulation.run_for(seconds(2))?;
+        simulation.cpu_loads.insert(host, CpuLoad::Overloaded);
+        let heavy = add_group(&mut simulation, heavy_clients, millis(20), seconds(10));
+        simulation.run_for(seconds(10))?;
+        simulation.cpu_loads.insert(host, CpuLoad::Normal);
+        simulation.run_for(seconds(3))?;
+        simulation.run_until_closed(Duration::ZERO)?;
+        let later = add_group(&mut simulation, heavy_clients, millis(20), seconds(1));
+        simulation.run_for(millis(1300))?;
+
+        let case = format!("{role:?} with {connector_count} connectors");
+        assert_eq!(count_completed_streams(&simulation, &light), light.len(), "{case}");
+        assert_eq!(count_completed_streams(&simulation, &later), later.len(), "{case}");
+        let completed_count = count_completed_streams(&simulation, &heavy);
+        assert!(
+            (800 * connector_count..1700 * connector_count).contains(&completed_count),
+            "{case}: {completed_count}"
+        );
+        for end in heavy.iter().filter_map(|&it| simulation.get_stream(it).client.as_ref()) {
+            let duration = end.closed_at.unwrap() - end.created_at;
+            let is_refused = end.outcome == Some(Outcome::Refused(Reason::Busy)) && duration < seconds(2);
+            assert!(
+                is_refused || end.outcome == Some(Outcome::Complete),
+                "{case}: {:?} after {duration:?}",
+                end.outcome
+            );
+        }
+    }
     Ok(())
 }

@@ -3,12 +3,12 @@
 //! A full CPU delays every session that crosses it. If each took that for a fault of its path, their hedges, moves and
 //! builds would take the CPU's remaining time. `journal/overload-control.md` has the measurements.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use super::{Session, Subflow};
 use crate::{
     Instant,
-    endpoint::{CircuitKey, Engine},
+    endpoint::{CircuitKey, Engine, SessionKey},
     link::SATURATED_MARK_LIFETIME,
     wire::CpuLoad,
 };
@@ -18,6 +18,12 @@ const OVERLOADED_MARK_LIFETIME: Duration = Duration::from_millis(1500);
 /// Bulk data that follows a gap of this length has waited for a turn. Its answers wait for a part of that gap.
 const MIN_TURN_GAP: Duration = Duration::from_millis(80);
 const ACK_HOLD_DIVISOR: u32 = 8;
+/// A new stream whose data is still unconfirmed at this age, beyond two round trips, has waited for a CPU. An older stream
+/// may have sent its data later.
+const LATE_REPLY_AGES: Range<Duration> = Duration::from_millis(400)..Duration::from_secs(10);
+/// More than keystrokes leave unconfirmed, and less than a transfer that is meant to wait for its turns.
+const LATE_REPLY_SIZES: Range<u64> = 2 << 10..128 << 10;
+const MAX_CHECKED_STREAM_COUNT: usize = 16;
 const MAX_ACK_HOLD: Duration = Duration::from_millis(100);
 
 #[derive(Debug, Default)]
@@ -81,6 +87,24 @@ impl Session {
 }
 
 impl Engine {
+    /// Returns the load that a new stream of the session would meet. An open has priority over its reply, so a path
+    /// whose CPU cannot keep up with short replies is overloaded too.
+    pub(crate) fn estimate_open_load(&self, now: Instant, key: SessionKey) -> CpuLoad {
+        let session = &self.sessions[key];
+        let streams = session.streams.values().rev().take(MAX_CHECKED_STREAM_COUNT);
+        let has_late_reply = || {
+            streams.map(|&key| &self.streams[key]).any(|stream| {
+                LATE_REPLY_AGES.contains(&(now - stream.created_at).saturating_sub(2 * session.rtt()))
+                    && LATE_REPLY_SIZES.contains(&stream.send.end())
+                    && LATE_REPLY_SIZES.contains(&stream.send.end().saturating_sub(stream.send.confirmed_offset()))
+            })
+        };
+        match session.get_path_load(now) {
+            CpuLoad::Saturated if has_late_reply() => CpuLoad::Overloaded,
+            load => load,
+        }
+    }
+
     pub(crate) fn record_path_load(&mut self, now: Instant, circuit: CircuitKey, load: CpuLoad) {
         let Some(key) = self.circuits.get(circuit).and_then(|circuit| circuit.session) else { return };
         let mut subflows = self.sessions[key].subflows.iter_mut();

@@ -1,0 +1,117 @@
+use super::*;
+
+const STEP: Duration = Duration::from_millis(1);
+
+/// One worker that has a round each millisecond, behind a relay that is overloaded above `capacity` opens a second.
+struct Model {
+    admission: Admission<(usize, Instant)>,
+    now: Instant,
+    capacity: usize,
+    last_ticket: u64,
+    /// In the current and in the previous 100 ms.
+    connected_counts: [usize; 2],
+}
+
+/// Of one group of identities.
+#[derive(Debug, Default, Clone, Copy)]
+struct Totals {
+    connected_count: usize,
+    refused_count: usize,
+    longest_wait: Duration,
+}
+
+impl Model {
+    fn new(capacity: usize) -> Self {
+        Self { admission: Admission::default(), now: Instant::ZERO, capacity, last_ticket: 0, connected_counts: [0; 2] }
+    }
+
+    /// Each group has a number of identities, which take turns, and a total of opens per second.
+    fn offer_opens<const N: usize>(&mut self, groups: [(usize, usize); N], milliseconds: usize) -> [Totals; N] {
+        let mut totals = [Totals::default(); N];
+        for step in 0..milliseconds {
+            self.now = self.now + STEP;
+            let is_overloaded = 10 * self.connected_counts[1] > self.capacity;
+            let load = if is_overloaded { CpuLoad::Overloaded } else { CpuLoad::Saturated };
+            let mut decisions = Vec::new();
+            for (group, (identity_count, rate)) in groups.into_iter().enumerate() {
+                for index in step * rate / 1000..(step + 1) * rate / 1000 {
+                    self.last_ticket += 1;
+                    let identity = &format!("client-{group}-{}", index % identity_count).parse().unwrap();
+                    let request = OpenRequest { ticket: self.last_ticket, identity, worker_index: 0, load };
+                    let admitted = self.admission.admit_open(self.now, request, (group, self.now));
+                    decisions.extend(admitted.map(|value| Decision::Connect(self.last_ticket, value)));
+                }
+            }
+            for decision in decisions.into_iter().chain(self.admission.start_round(self.now, 0)) {
+                let (Decision::Connect(_, (group, opened_at)) | Decision::Refuse(_, (group, opened_at))) = decision
+                else {
+                    unreachable!("there is no other worker")
+                };
+                let is_connected = matches!(decision, Decision::Connect(..));
+                self.connected_counts[0] += usize::from(is_connected);
+                is_connected.then(|| self.admission.record_close());
+                totals[group].connected_count += usize::from(is_connected);
+                totals[group].refused_count += usize::from(!is_connected);
+                totals[group].longest_wait = totals[group].longest_wait.max(self.now - opened_at);
+            }
+            if step % 100 == 99 {
+                self.connected_counts = [0, self.connected_counts[0]];
+                self.admission.run_tick(self.now);
+            }
+        }
+        totals
+    }
+}
+
+#[test]
+fn surge_behind_a_slow_relay_or_at_the_worker_refuses_only_its_own_opens() {
+    for (capacity, surge_rate, expected_rate) in [(400, 4000, 300), (usize::MAX, 16_000, 7900)] {
+        let mut model = Model::new(capacity);
+        let [regular, surge] = model.offer_opens([(200, 20), (2000, surge_rate)], 12_000);
+        assert!(regular.refused_count == 0 && regular.longest_wait < MAX_FIRST_WAIT, "{regular:?}");
+        assert!(
+            surge.connected_count >= 12 * expected_rate && surge.longest_wait < Duration::from_secs(2),
+            "{surge:?}"
+        );
+        model.offer_opens([(200, 20), (2000, 200)], 3000);
+        let after = model.offer_opens([(200, 20), (2000, 200)], 3000);
+        assert!(after.iter().all(|it| it.refused_count == 0 && it.longest_wait <= STEP), "{after:?}");
+        assert!(model.admission.waiting.is_empty());
+    }
+}
+
+#[test]
+fn heavy_identity_gains_nothing_by_offering_more_and_is_not_starved() {
+    let mut model = Model::new(400);
+    let groups = [(1, 50), (1, 500), (1, 3000)];
+    model.offer_opens(groups, 30_000);
+    let [light, heavy, heaviest] = model.offer_opens(groups, 20_000);
+    assert_eq!(light.refused_count, 0);
+    assert!((heavy.connected_count / 2..=heavy.connected_count).contains(&heaviest.connected_count), "{heaviest:?}");
+    assert!((5600..8400).contains(&(light.connected_count + heavy.connected_count + heaviest.connected_count)));
+}
+
+#[test]
+fn one_burst_only_waits_and_other_identities_pass_it() {
+    let mut model = Model::new(usize::MAX);
+    let [_, first] = model.offer_opens([(200, 20), (1, 300_000)], 100);
+    let [regular, rest] = model.offer_opens([(200, 20), (1, 0)], 5000);
+    assert_eq!(first.connected_count + rest.connected_count, 30_000);
+    assert!(rest.longest_wait > 2 * MAX_FIRST_WAIT && regular.longest_wait <= STEP, "{rest:?} {regular:?}");
+}
+
+#[test]
+fn throttled_open_wakes_its_own_worker_and_a_cancelled_one_takes_no_turn() {
+    let (mut admission, identity) = (Admission::default(), &"client".parse().unwrap());
+    let create_request = |ticket| OpenRequest { ticket, identity, worker_index: 1, load: CpuLoad::Overloaded };
+    for ticket in 0..1000 {
+        admission.admit_open(Instant::ZERO, create_request(ticket), ());
+        admission.cancel_open(ticket);
+    }
+    admission.run_tick(Instant::ZERO + Duration::from_secs(1));
+    let now = Instant::ZERO + Duration::from_secs(2);
+    assert!([1000, 1001].into_iter().all(|ticket| admission.admit_open(now, create_request(ticket), ()).is_none()));
+    assert!(admission.cancel_open(1000));
+    assert_eq!(admission.start_round(now, 0), [Decision::WakeWorker(1)]);
+    assert_eq!(admission.start_round(now, 1), [Decision::Connect(1001, ())]);
+}
