@@ -15,7 +15,7 @@ use weir_directory::{DirectoryError, Identity, Name, NodeReport, Role, StateDire
 pub use weir_proto::relay::RelayConfig;
 use weir_proto::relay::RelayShared;
 pub use weir_runtime::StartError;
-use weir_runtime::{Clock, ControlPlane, FirstThread, HeapTrimmer, NodeState, WorkerThreads, publish_directory};
+use weir_runtime::{Clock, ControlPlane, HeapTrimmer, NodeState, WorkerThreads, publish_directory};
 use weir_transport::{Dialer, Listener, ListenerConfig, PENDING_HANDSHAKE_BYTES, PendingHandshakes};
 
 use self::{
@@ -68,7 +68,7 @@ impl Relay {
         let create_worker = |index| RelayWorker::new(&shared, index, &clock, &dialer, &state.identity, handshake_bytes);
         let workers: Vec<_> = (0..worker_count).map(create_worker).collect();
         let loads = workers.iter().map(|worker| worker.load.clone()).collect();
-        let threads = WorkerThreads::start(workers, &clock, FirstThread::Dedicated, true);
+        let threads = WorkerThreads::start(workers, &clock, true);
         let workers = Arc::new(Workers { threads: threads.map_err(StartError::Thread)?, loads });
 
         let (pending_handshakes, local_addresses) =

@@ -27,4 +27,4 @@ pub use link_driver::{LinkDriver, LinkDriverOptions, LinkStatistics};
 pub use ready::{ReadyQueue, TokenWaker};
 pub use scratch::{SCRATCH_SIZE, with_scratch};
 pub use weir_enrollment::get_unix_seconds;
-pub use worker_threads::{FirstThread, MovableWorker, WorkerThreads};
+pub use worker_threads::{MovableWorker, WorkerThreads};

@@ -2,6 +2,7 @@
 //!
 //! At light load the cost of a packet is mostly the wakeup, which workers on one thread can share. So all start on the
 //! first thread. A full thread hands half of its workers to an idle one, and they return when both loads fit one thread.
+//! None runs on the caller's runtime, so its handshakes, scrapes and reports delay no round.
 
 mod placement;
 
@@ -36,14 +37,6 @@ pub trait MovableWorker: Worker {
     fn enter_thread(&mut self, thread_index: u8);
 }
 
-/// Where the first thread's loop runs.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum FirstThread {
-    /// As a task of the current runtime.
-    Caller,
-    Dedicated,
-}
-
 /// Dropping it ends the threads.
 pub struct WorkerThreads<W> {
     pool: Arc<Pool<W>>,
@@ -53,6 +46,8 @@ pub struct WorkerThreads<W> {
 struct Pool<W> {
     slots: Vec<WorkerSlot<W>>,
     shares_threads: AtomicBool,
+    /// No worker may run. It changes only while all of them are locked.
+    is_stopped: AtomicBool,
     placement: Mutex<Placement>,
 }
 
@@ -87,7 +82,7 @@ impl<W> Pool<W> {
 
 impl<W: MovableWorker> WorkerThreads<W> {
     /// Unless `shares_threads` is set, each worker keeps a thread of its own.
-    pub fn start(workers: Vec<W>, clock: &Clock, first_thread: FirstThread, shares_threads: bool) -> io::Result<Self> {
+    pub fn start(workers: Vec<W>, clock: &Clock, shares_threads: bool) -> io::Result<Self> {
         let queues: Vec<ReadyQueue<u8>> = workers.iter().map(|_| ReadyQueue::default()).collect();
         let create_slot = |(worker, index): (_, u8)| WorkerSlot {
             worker: Mutex::new(worker),
@@ -97,8 +92,10 @@ impl<W: MovableWorker> WorkerThreads<W> {
         };
         let slots = workers.into_iter().zip(0..=u8::MAX).map(create_slot).collect();
         let placement = Mutex::new(Placement::new(queues.len()));
-        let (pool, mut handles) =
-            (Arc::new(Pool { slots, shares_threads: shares_threads.into(), placement }), Vec::new());
+        let (pool, mut handles) = (
+            Arc::new(Pool { slots, shares_threads: shares_threads.into(), is_stopped: false.into(), placement }),
+            Vec::new(),
+        );
         if !shares_threads {
             pool.update_placement(Placement::split_all);
         }
@@ -114,13 +111,9 @@ impl<W: MovableWorker> WorkerThreads<W> {
                 deadlines: vec![Instant::NEVER; pool.slots.len()],
                 was_full: false,
             };
-            if index == 0 && first_thread == FirstThread::Caller {
-                tokio::spawn(run_worker(thread, commands));
-            } else {
-                let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-                let builder = std::thread::Builder::new().name(format!("weir-worker-{index}"));
-                builder.spawn(move || runtime.block_on(run_worker(thread, commands)))?;
-            }
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+            let builder = std::thread::Builder::new().name(format!("weir-worker-{index}"));
+            builder.spawn(move || runtime.block_on(run_worker(thread, commands)))?;
             handles.push(handle);
         }
         Ok(Self { pool, _handles: handles })
@@ -153,6 +146,14 @@ impl<W: MovableWorker> WorkerThreads<W> {
         slot.commands.lock().push_back(Box::new(move |worker| drop(sender.send(operation(worker)))));
         slot.wake();
         receiver.await.ok()
+    }
+
+    /// Stops all workers between two rounds while `operation` runs. If that leaves the flag set, they stay stopped.
+    pub fn stop_workers<R>(&self, operation: impl FnOnce(Vec<&mut W>, &AtomicBool) -> R) -> R {
+        let mut guards: Vec<_> = self.pool.slots.iter().map(|slot| slot.worker.lock()).collect();
+        let result = operation(guards.iter_mut().map(|guard| &mut **guard).collect(), &self.pool.is_stopped);
+        self.pool.slots.iter().for_each(WorkerSlot::wake);
+        result
     }
 
     pub fn set_sharing(&self, shares_threads: bool) {
@@ -200,7 +201,7 @@ impl<W: MovableWorker> Worker for WorkerThread<W> {
         let now = self.clock.now();
         for (slot, deadline) in self.pool.slots.iter().zip(&mut self.deadlines).filter(|(_, it)| **it <= now) {
             let mut worker = slot.worker.lock();
-            if slot.thread_index.load(SeqCst) != self.index {
+            if slot.thread_index.load(SeqCst) != self.index || self.pool.is_stopped.load(SeqCst) {
                 *deadline = Instant::NEVER;
                 continue;
             }

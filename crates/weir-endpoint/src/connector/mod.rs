@@ -3,7 +3,6 @@
 mod access;
 #[cfg(target_os = "linux")]
 mod handover;
-mod threads;
 mod worker;
 
 use std::{collections::BTreeMap, future::ready, sync::Arc, time::Duration};
@@ -19,12 +18,14 @@ use weir_proto::{
     endpoint::ReportKind,
     wire::CloseReason,
 };
-use weir_runtime::{Clock, ControlPlane, HeapTrimmer, NodeState, StartError, metrics::Snapshot, publish_directory};
+use weir_runtime::{
+    Clock, ControlPlane, HeapTrimmer, NodeState, StartError, WorkerThreads, metrics::Snapshot, publish_directory,
+};
 use weir_transport::Dialer;
 
 #[cfg(target_os = "linux")]
 pub use self::handover::{DirectoryState, HandoverCounts, HandoverError, StoppedConnector};
-use self::{access::AccessRecorder, threads::WorkerThreads, worker::ConnectorWorker};
+use self::{access::AccessRecorder, worker::ConnectorWorker};
 use crate::{
     TargetSettings,
     endpoint::{SHUTDOWN_POLL_INTERVAL, create_link_driver, flush_resets},
@@ -58,7 +59,7 @@ pub struct ConnectorOptions {
 /// A running connector. Dropping it resets its streams.
 pub struct Connector {
     shared: Arc<ConnectorShared>,
-    threads: Arc<WorkerThreads>,
+    threads: Arc<WorkerThreads<ConnectorWorker>>,
     targets: Arc<Targets>,
     state: NodeState,
     control_plane: ControlPlane,
@@ -68,7 +69,7 @@ pub struct Connector {
 }
 
 impl Connector {
-    /// Starts a connector on the current tokio runtime. Under load, each worker but the first uses a thread of its own.
+    /// Starts a connector on the current tokio runtime. Its workers run on other threads.
     pub async fn start(options: ConnectorOptions) -> Result<Self, StartError> {
         let ConnectorOptions {
             state_directory,

@@ -16,7 +16,7 @@ use weir_proto::{
     connector::{Connector, ConnectorSession, SessionHandle},
     endpoint::{ReportKind, StreamEvent},
 };
-use weir_runtime::{Clock, LinkDriver, Worker};
+use weir_runtime::{Clock, LinkDriver, MovableWorker, Worker};
 
 use crate::{
     metrics::WorkerStatistics,
@@ -52,12 +52,6 @@ impl ConnectorWorker {
         identity: watch::Receiver<Arc<Identity>>,
     ) -> Self {
         Self { node, driver, context, targets, identity, bulk_sessions: VecDeque::new(), thread_index: 0 }
-    }
-
-    /// Each socket moves to the current thread's runtime when it is next served.
-    pub fn enter_thread(&mut self, thread_index: u8) {
-        self.thread_index = thread_index;
-        self.driver.enter_thread(thread_index);
     }
 
     pub fn adopt_update(&mut self, update: Option<Update>) -> Result<Option<Arc<Directory>>, DirectoryError> {
@@ -171,6 +165,14 @@ impl SessionSockets {
         self.pump.attach(context, key, Attachment { rate_limited_service: Some(service), ..attachment }, thread_index);
         (report.kind, report.cause) = (ReportKind::Active, None);
         self.pump.publish_report(context, key, &report);
+    }
+}
+
+impl MovableWorker for ConnectorWorker {
+    /// Each socket moves to the current thread's runtime when it is next served.
+    fn enter_thread(&mut self, thread_index: u8) {
+        self.thread_index = thread_index;
+        self.driver.enter_thread(thread_index);
     }
 }
 

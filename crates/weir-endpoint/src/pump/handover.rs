@@ -36,7 +36,7 @@ impl StreamPump {
         Some((connection.to_snapshot(addresses.map(|it| it.peer)), socket.as_raw_fd()))
     }
 
-    /// Attaches the socket on the first thread. Nothing is read or written until the pump is served.
+    /// Attaches the socket outside the workers' threads. Nothing is read or written until the pump is served.
     pub fn restore_socket(
         &mut self,
         context: &PumpContext,
@@ -46,7 +46,12 @@ impl StreamPump {
         let socket =
             ApplicationSocket::with_peer_address(TcpStream::from_std(descriptor.into())?, snapshot.peer_address);
         let attachment = Attachment::new(socket, Owner { is_open: true, is_connector: true, ..Owner::default() });
-        self.attach(context, key, Attachment { rate_limited_service: stream.service.parse().ok(), ..attachment }, 0);
+        self.attach(
+            context,
+            key,
+            Attachment { rate_limited_service: stream.service.parse().ok(), ..attachment },
+            u8::MAX,
+        );
         let application = self.applications.get_mut(&key).expect("it has just been attached");
         application.connection.apply_snapshot(snapshot);
         application.sent_offset = stream.send.sent + stream.send.unsent_data.len() as u64;

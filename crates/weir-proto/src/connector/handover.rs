@@ -106,6 +106,8 @@ impl Connector {
         if self.shared.get_directory_version() > directory_version {
             self.use_all_sessions(|session| session.enforce_directory(now));
         }
+        // The predecessor may have stopped in the middle of its sweep.
+        self.sweeps.start_sweep(super::Sweep::Directory);
         if is_synchronized {
             self.shared.mark_synchronized();
         }
@@ -148,6 +150,7 @@ impl ConnectorSession {
             teardowns: _,
             timer: _,
             queued_at: _,
+            statistics: _,
             driver_state: _,
         } = self;
         let (transport, session) = (engine.capture_session(now, *key)?, &engine.sessions[*key]);

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use weir_directory::Name;
 
-use super::{Connector, ConnectorSession, parking::ParkedSession};
+use super::{Connector, ConnectorSession, parking::ParkedSession, sweeps::Sweep};
 use crate::{
     Instant,
     endpoint::{Session, timeouts::RECONNECT_TIMEOUT},
@@ -20,7 +20,7 @@ impl Connector {
         if (current.end_reason.is_some() && previous.end_reason.is_none())
             || (current.relay_shortage_since.is_some() && previous.relay_shortage_since.is_none())
         {
-            self.use_all_sessions(|session| session.review_at = now);
+            self.sweeps.start_sweep(Sweep::Lease);
         }
     }
 

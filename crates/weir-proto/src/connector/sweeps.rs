@@ -15,13 +15,15 @@ const EXPIRY_ROUNDS_PER_TICK: usize = 32;
 pub(super) enum Sweep {
     /// The connector has adopted a directory.
     Directory,
+    /// The relays have started to report a reason for a reset.
+    Lease,
     Expiry,
 }
 
 #[derive(Default)]
 pub(super) struct Sweeps {
     /// By [`Sweep`].
-    passes: [Option<Pass>; 2],
+    passes: [Option<Pass>; 3],
     next_expiry_at: Instant,
     expiry_round_count: usize,
 }
@@ -54,7 +56,7 @@ impl Sweeps {
     /// Returns the sweep that the next round continues.
     pub fn find_due_sweep(&self) -> Option<Sweep> {
         let expiry = (self.expiry_round_count > 0).then_some(Sweep::Expiry);
-        [Sweep::Directory].into_iter().chain(expiry).find(|&it| self.passes[it as usize].is_some())
+        [Sweep::Directory, Sweep::Lease].into_iter().chain(expiry).find(|&it| self.passes[it as usize].is_some())
     }
 
     fn take_batch(&mut self, sweep: Sweep, shared: &ConnectorShared) -> Vec<SessionHandle> {
@@ -99,6 +101,7 @@ impl Connector {
         for handle in self.sweeps.take_batch(sweep, &self.shared) {
             match sweep {
                 Sweep::Directory => self.use_session(&handle, |session| session.enforce_directory(now)),
+                Sweep::Lease => self.use_session(&handle, |session| session.review_at = now),
                 Sweep::Expiry if !needs_expiry(&handle.0.lock()) => {}
                 Sweep::Expiry => self.use_session(&handle, |session| session.enforce_expiry(now, is_directory_expired)),
             }
