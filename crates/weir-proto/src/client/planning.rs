@@ -78,6 +78,7 @@ impl Client {
         if !state.backoff.is_due(now)
             || !self.can_start_build(true)
             || is_first_pending
+            || self.engine.is_rebuild_deferred(now, key)
             || (is_additional && !has_token)
         {
             return;

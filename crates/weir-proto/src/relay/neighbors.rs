@@ -323,6 +323,7 @@ impl Relay {
         let Peer { name, role, .. } = link.peer();
         let is_routine = match reason {
             CloseReason::Refused(_) | CloseReason::Protocol(_) => false,
+            CloseReason::Restarting => true,
             _ => *role == Role::Client || link.circuit_count() == 0,
         };
         if is_routine {

@@ -170,6 +170,18 @@ impl Engine {
         streams.any(|stream| self.get_remaining_lease(time, stream) == Some(Duration::ZERO))
     }
 
+    /// A connector's restart ends all of its circuits at once, and their handshakes can take seconds. So that those which
+    /// applications wait for go first, an unused session waits for up to half of a failover. See `journal/handover.md`.
+    pub(crate) fn is_rebuild_deferred(&self, now: Instant, key: SessionKey) -> bool {
+        let session = &self.sessions[key];
+        // Session ids are random.
+        let delay = (RESUME_TIMEOUT / 2).mul_f64(f64::from(session.id[15]) / 255.0);
+        session.outage().is_some_and(|it| it.cause.reason == Reason::ConnectorRestarting && now < it.noticed_at + delay)
+            && !session.is_in_use(now)
+            && session.streams.values().all(|&stream| self.streams[stream].phase == Phase::Open)
+            && !self.is_lease_ending(now + RESUME_TIMEOUT, key)
+    }
+
     /// Whether the stream is an open one of a session that a connector has parked. It then has no timer.
     pub(in crate::endpoint) fn is_stream_suspended(&self, stream: &Stream) -> bool {
         !self.is_client

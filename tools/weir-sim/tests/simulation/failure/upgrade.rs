@@ -94,6 +94,31 @@ fn keystrokes_pause_for_one_build_and_each_end_reports_one_break() -> TestResult
 }
 
 #[test]
+fn idle_sessions_rebuild_over_two_seconds_unless_they_are_used_or_have_a_short_lease() -> TestResult {
+    for (topology, is_spread) in [(create_topology(6), true), (create_strict_topology(6), false)] {
+        let (mut simulation, client) = start_simulation(topology, 1)?;
+        let connector = get_connector(&simulation);
+        // The second keystroke of the first 20 streams is just after the handover.
+        for isolation_key in 0..40 {
+            let interval = if isolation_key < 20 { millis(10_300) } else { seconds(20) };
+            simulation.add_stream(StreamPlan { isolation_key, ..StreamPlan::keystrokes(client, 0, interval, 3) });
+        }
+        simulation.run_for(seconds(10))?;
+        upgrade_connector(&mut simulation, connector)?;
+        let upgraded_at = simulation.now();
+        simulation.run_for(seconds(5))?;
+        let get_delay = |stream: &weir_sim::Stream| {
+            stream.client.as_ref().unwrap().select_reports(ReportKind::Resumed).next().unwrap().0 - upgraded_at
+        };
+        let (used, idle) = simulation.streams().split_at(20);
+        let [used_delay, idle_delay] = [used, idle].map(|streams| streams.iter().map(get_delay).max().unwrap());
+        assert!(used_delay < millis(700) && idle_delay < seconds(3), "{used_delay:?}, {idle_delay:?}");
+        assert_eq!(idle_delay > seconds(1), is_spread, "{idle_delay:?}");
+    }
+    Ok(())
+}
+
+#[test]
 fn a_successor_that_is_killed_interrupts_no_stream() -> TestResult {
     let (mut simulation, client) = start_simulation(create_topology(6), 1)?;
     let connector = get_connector(&simulation);
