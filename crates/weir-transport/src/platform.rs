@@ -166,10 +166,12 @@ pub fn raise_descriptor_limit() -> io::Result<u64> {
     Ok(u64::MAX)
 }
 
-/// Returns the soft limit on file descriptors.
-#[cfg(unix)]
+/// Returns the soft limit on file descriptors. Windows has none: `u64::MAX`.
 pub fn get_descriptor_limit() -> io::Result<u64> {
-    unix::get_descriptor_limits().map(|limit| limit.rlim_cur as _)
+    #[cfg(unix)]
+    return unix::get_descriptor_limits().map(|limit| limit.rlim_cur as _);
+    #[cfg(not(unix))]
+    Ok(u64::MAX)
 }
 
 /// Sizes the kernel's table for `descriptor_count` descriptors, up to 32,768. Linux doubles it on demand, which in a

@@ -135,6 +135,7 @@ fn a_successor_that_fails_leaves_the_old_process_serving() {
     let mut network = DevNetwork::start(&["--relays=3", &service.format_argument("echo")]);
     let link = restart_through_link(&mut network);
     let mut streams = Vec::from_iter((0..IDLE_COUNT).map(|_| network.open_stream(0, "echo").unwrap()));
+    streams.iter_mut().for_each(|stream| assert_echo(stream, b"accepted"));
     let (connector, connection_count) = (network.get_node(CONNECTOR), service.connection_count());
     let (config, run_binary) = (fs::read_to_string(&connector.config).unwrap(), format!("exec '{BINARY}' \"$@\""));
     let cases = [
