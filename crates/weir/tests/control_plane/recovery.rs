@@ -33,7 +33,7 @@ fn restore_snapshot(node: &Node, snapshot: &Path, should_keep: impl Fn(&str) -> 
     fs::remove_dir_all(&path).and_then(|()| fs::create_dir(&path)).unwrap();
     for name in fs::read_dir(snapshot).unwrap().map(|entry| entry.unwrap().file_name().into_string().unwrap()) {
         if should_keep(&name) {
-            fs::copy(snapshot.join(&name), path.join(&name)).unwrap();
+            read_output(Command::new("cp").arg("-a").arg(snapshot.join(&name)).arg(&path));
         }
     }
 }
