@@ -8,13 +8,16 @@ mod support;
 
 pub mod cell_backward;
 pub mod cell_forward;
+pub mod datagram;
 pub mod directory;
+pub mod dns;
 pub mod http;
 pub mod link;
 pub mod record;
 pub mod snapshot;
 pub mod socks;
 pub mod staff_list;
+pub mod tun_packet;
 pub mod websocket;
 
 pub struct Target {
@@ -29,8 +32,21 @@ macro_rules! list_targets {
     };
 }
 
-pub const TARGETS: &[Target] =
-    list_targets!(cell_backward, cell_forward, directory, http, link, record, snapshot, socks, staff_list, websocket);
+pub const TARGETS: &[Target] = list_targets!(
+    cell_backward,
+    cell_forward,
+    datagram,
+    directory,
+    dns,
+    http,
+    link,
+    record,
+    snapshot,
+    socks,
+    staff_list,
+    tun_packet,
+    websocket
+);
 
 #[cfg(test)]
 mod tests {

@@ -21,13 +21,15 @@ from .degradation import enter_network_namespace
 from .harness import Harness
 from .planted import run_planted_faults
 from .record import Record
-from .scenarios import PACKET_SCENARIOS, SCENARIOS
+from .scenarios import DEVICE_SCENARIOS, PACKET_SCENARIOS, SCENARIOS
+from .tun import enter_private_namespaces
 
 PLANTED = "planted_faults"
 EXAMPLE_COUNT = 3
 # A scenario uses about half a CPU.
 MIN_JOB_COUNT = 2
 MAX_JOB_COUNT = 10
+ROOT_SCENARIOS = [*PACKET_SCENARIOS, *DEVICE_SCENARIOS]
 RATE_CHECKS = ("unfair_share", "rate_limit", "unused_limit")
 
 
@@ -59,6 +61,8 @@ def run_scenario(name: str, binary: Path, directory: Path, seed: str) -> tuple[b
         return not missed, [f"{sum(results.values())} of {len(results)} detected", *missed]
     if name in PACKET_SCENARIOS:
         enter_network_namespace()
+    elif name in DEVICE_SCENARIOS:
+        enter_private_namespaces()
     violations: dict[str, list[str]] = defaultdict(list)
     initial_drop_count, started_at = count_kernel_drops(), time.time()
     with contextlib.ExitStack() as cleanup:
@@ -95,7 +99,7 @@ def parse_arguments() -> argparse.Namespace:
         parser.error(f"--binary {options.binary} does not exist; run `cargo build --release -p weir`")
     if os.geteuid() != 0:
         print("Not root: skipping the check of confirmed_offset against the data that an aborting reader left unread")
-    if os.geteuid() != 0 and (skipped := [name for name in options.scenarios if name in PACKET_SCENARIOS]):
+    if os.geteuid() != 0 and (skipped := [name for name in options.scenarios if name in ROOT_SCENARIOS]):
         print(f"Not root: skipping {', '.join(skipped)}")
         options.scenarios = [name for name in options.scenarios if name not in skipped]
     return options

@@ -7,7 +7,7 @@ import math
 import random
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from .checks import SETTLE_SECONDS, get_directions
@@ -70,12 +70,15 @@ class Harness:
         # Each is a node and an event.
         self.expected_errors: set[tuple[str, str]] = set()
         self.finished = threading.Event()
+        self.start_hooks: list[Callable[[Harness], None]] = []
 
     def start_network(self, options: str) -> None:
         arguments = ["--set", "connector.workers=4", "--set", "client.log.level=debug", *options.split()]
         self.network = Network(self.binary, self.directory, self.load.service_address, arguments)
         self.cleanup.callback(self.network.stop_nodes)
         self.load.ports = self.network.wait_for_nodes()
+        for hook in self.start_hooks:
+            hook(self)
         for node in self.network.select_nodes("relay", "connector", "client"):
             start_thread(self.sample_metrics, node)
 

@@ -27,6 +27,8 @@ class ClientPorts:
     http: Address
     forward: Address
     connect_command: list[str]
+    # The service's synthetic address, if the client has the TUN device.
+    device: Address | None = None
 
 
 class ProcessChannel(Channel):
@@ -100,11 +102,13 @@ def open_channel(ports: ClientPorts, stream: Stream) -> Channel:
     if stream.interface is Interface.CONNECT:
         return ProcessChannel(ports.connect_command, stream)
     addresses = {Interface.FORWARD: ports.forward, **dict.fromkeys(HTTP_REQUESTS, ports.http)}
+    if ports.device and stream.interface in (Interface.FORWARD, Interface.HTTP):
+        stream.interface, addresses[Interface.TUN] = Interface.TUN, ports.device
     connection = socket.create_connection(addresses.get(stream.interface, ports.socks), OPEN_TIMEOUT_SECONDS)
     try:
         if stream.interface in HTTP_REQUESTS:
             negotiate_http(connection, stream.interface)
-        elif stream.interface is not Interface.FORWARD:
+        elif stream.interface not in addresses:
             is_isolated = stream.interface is Interface.ISOLATED_SOCKS
             negotiate_socks(connection, f"user-{stream.index}".encode() if is_isolated else None)
     except (OSError, EOFError):

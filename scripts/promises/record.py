@@ -17,6 +17,7 @@ class Interface(StrEnum):
     HTTP = auto()
     HTTP_UPGRADE = auto()  # A plain request through the HTTP proxy, answered with 101.
     CONNECT = auto()
+    TUN = auto()
 
 
 @dataclass(frozen=True)

@@ -27,6 +27,7 @@ from .load import DOWNLOAD, IDLE, INTERACTIVE, SOCKET_INTERFACES, STALLED, STALL
 from .network import Node, wait_until
 from .record import DEADLINE_SECONDS, MIB, Behavior, Fault, Interface, Outcome, Plan
 from .servers import AccessProxy, start_thread
+from .tun import run_through_device
 from .upgrades import UPGRADE_SCENARIOS
 
 DEGRADATIONS = {
@@ -457,8 +458,14 @@ PACKET_SCENARIOS: dict[str, Callable[[Harness], None]] = {
     "cut_connections": run_cut_connections,
     "double_degradations": run_double_degradations,
 }
+DEVICE_SCENARIOS: dict[str, Callable[[Harness], None]] = {
+    "tun_relay_failures": functools.partial(run_through_device, run_relay_failures),
+    "tun_unread_data": functools.partial(run_through_device, run_unread_data),
+    "tun_endpoint_failures": functools.partial(run_through_device, LEASE_SCENARIOS["endpoint_failures_5s"]),
+}
 SCENARIOS: dict[str, Callable[[Harness], None]] = {
     **PACKET_SCENARIOS,
+    **DEVICE_SCENARIOS,
     **LEASE_SCENARIOS,
     **UPGRADE_SCENARIOS,
     "relay_failures": run_relay_failures,

@@ -16,6 +16,31 @@ pub struct Destination {
     host: String,
     pub port: Option<u16>,
     pub protocol: Protocol,
+    /// Asks the site's DNS for the records of `host`. The port then only selects the service. In text it is a further
+    /// suffix, such as `/srv`.
+    pub record_type: Option<RecordType>,
+    /// The port of the application's UDP socket. On the wire it follows a final semicolon, and it is not displayed.
+    pub source_port: Option<u16>,
+}
+
+/// The value is the type's number in DNS.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum RecordType {
+    A = 1,
+    Txt = 16,
+    Srv = 33,
+}
+
+impl RecordType {
+    const ALL: [Self; 3] = [Self::A, Self::Txt, Self::Srv];
+
+    fn get_suffix(self) -> &'static str {
+        match self {
+            Self::A => "/a",
+            Self::Txt => "/txt",
+            Self::Srv => "/srv",
+        }
+    }
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -30,13 +55,28 @@ impl Destination {
             return Ok(Self::from_address(address, port));
         }
         let is_valid = host.len() <= MAX_HOST_LENGTH
+            && !host.ends_with('.')
             && host.starts_with(|first: char| first.is_ascii_alphanumeric())
             && host.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.@+".contains(&byte));
-        is_valid.then_some(Self { host, port, protocol: Protocol::Tcp }).ok_or(DestinationError)
+        is_valid
+            .then_some(Self { host, port, protocol: Protocol::Tcp, record_type: None, source_port: None })
+            .ok_or(DestinationError)
+    }
+
+    /// Unlike a host's name, `name` may start with an underscore.
+    pub fn from_record_name(name: &str, port: u16, record_type: RecordType) -> Result<Self, DestinationError> {
+        let checked = Self::new(&name.replace('_', "a"), Some(port)).ok().filter(|it| it.get_address().is_none());
+        Ok(Self { host: normalize_host(name), record_type: Some(record_type), ..checked.ok_or(DestinationError)? })
     }
 
     pub fn from_address(address: IpAddr, port: Option<u16>) -> Self {
-        Self { host: address.to_canonical().to_string(), port, protocol: Protocol::Tcp }
+        Self {
+            host: address.to_canonical().to_string(),
+            port,
+            protocol: Protocol::Tcp,
+            record_type: None,
+            source_port: None,
+        }
     }
 
     pub fn with_protocol(self, protocol: Protocol) -> Self {
@@ -55,7 +95,7 @@ impl Destination {
     /// Returns the service that the destination means if it matches no service's `hosts`.
     pub fn to_service_name(&self) -> Option<Name> {
         let name = self.host.strip_suffix(DOMAIN_SUFFIX).unwrap_or(&self.host);
-        name.parse().ok().filter(|_| self.get_address().is_none())
+        name.parse().ok().filter(|_| self.get_address().is_none() && self.record_type.is_none())
     }
 
     /// Whether a directory can give the destination to another service. `NAME.weir` always means `NAME`.
@@ -74,7 +114,13 @@ impl FromStr for Destination {
     type Err = DestinationError;
 
     fn from_str(text: &str) -> Result<Self, DestinationError> {
-        let (text, protocol) = Protocol::split_suffix(text);
+        let query = RecordType::ALL.into_iter().find_map(|it| Some((text.strip_suffix(it.get_suffix())?, it)));
+        let (text, protocol) = Protocol::split_suffix(query.map_or(text, |(start, _)| start));
+        if let Some((_, record_type)) = query {
+            let (name, port) = text.rsplit_once(':').ok_or(DestinationError)?;
+            let destination = Self::from_record_name(name, port.parse().or(Err(DestinationError))?, record_type)?;
+            return Ok(destination.with_protocol(protocol));
+        }
         let destination = match text.rsplit_once(':').filter(|_| normalize_host(text).parse::<IpAddr>().is_err()) {
             Some((host, port)) => Self::new(host, Some(port.parse().or(Err(DestinationError))?)),
             None => Self::new(text, None),
@@ -87,13 +133,14 @@ impl TryFrom<String> for Destination {
     type Error = DestinationError;
 
     fn try_from(text: String) -> Result<Self, DestinationError> {
-        text.parse()
+        let Some((text, port)) = text.rsplit_once(';') else { return text.parse() };
+        Ok(Self { source_port: Some(port.parse().or(Err(DestinationError))?), ..text.parse()? })
     }
 }
 
 impl From<Destination> for String {
     fn from(destination: Destination) -> Self {
-        destination.to_string()
+        destination.source_port.map_or_else(|| destination.to_string(), |port| format!("{destination};{port}"))
     }
 }
 
@@ -104,7 +151,7 @@ impl fmt::Display for Destination {
             false => formatter.write_str(&self.host)?,
         }
         self.port.map_or(Ok(()), |port| write!(formatter, ":{port}"))?;
-        formatter.write_str(self.protocol.get_suffix())
+        write!(formatter, "{}{}", self.protocol.get_suffix(), self.record_type.map_or("", RecordType::get_suffix))
     }
 }
 

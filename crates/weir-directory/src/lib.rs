@@ -39,7 +39,7 @@ pub use authority::Authority;
 use contents::SealedEnrollment;
 pub use contents::{Connector, Contents, IdentityOverride, Relay, Scope, Settings};
 pub use credential::{AdmissionError, Credential, GroupId, Identity, MAX_CREDENTIAL_SIZE, Role, SignedCredential};
-pub use destination::{DOMAIN_SUFFIX, Destination, DestinationError, normalize_host};
+pub use destination::{DOMAIN_SUFFIX, Destination, DestinationError, RecordType, normalize_host};
 pub use directory::{AccessError, Directory, DirectoryError};
 pub use endorsement::Endorsement;
 pub use enrollment_record::{EnrollmentRecord, RecordKey};

@@ -6,8 +6,8 @@
 use std::{collections::HashMap, fmt};
 
 use crate::{
-    DOMAIN_SUFFIX, Destination, Directory, HostEntry, HostPattern, Name, PortRange, Protocol, Service,
-    format_port_ranges,
+    DOMAIN_SUFFIX, Destination, Directory, GroupId, HostEntry, HostPattern, Name, PortRange, Protocol, RecordType,
+    Service, format_port_ranges,
 };
 
 /// SSH, Telnet, SMB, RTSP, RDP and VNC. Their connections are users' sessions, and no pool reuses them for later requests.
@@ -45,10 +45,9 @@ impl fmt::Display for PortError {
 }
 
 impl Directory {
-    /// Iterates over the entries of each listed pattern that matches `host`, from the most specific one. The first call
-    /// builds an index, because a connector checks every stream against each new directory.
-    fn match_patterns(&self, host: &str) -> impl Iterator<Item = &[(Name, Vec<PortRange>)]> {
-        let index = self.host_index.get_or_init(|| {
+    /// The first call builds it, because a connector checks every stream against each new directory.
+    fn get_host_index(&self) -> &HostIndex {
+        self.host_index.get_or_init(|| {
             let mut index = HostIndex::new();
             for (name, service) in self.contents.services.iter() {
                 for entry in &service.hosts {
@@ -59,8 +58,38 @@ impl Directory {
                 }
             }
             index
-        });
-        HostPattern::list_matching(host).filter_map(|pattern| index.get(&pattern).map(Vec::as_slice))
+        })
+    }
+
+    pub fn has_pattern(&self, pattern: &HostPattern) -> bool {
+        self.get_host_index().contains_key(pattern)
+    }
+
+    /// Iterates over the entries of each listed pattern that matches `host`, from the most specific one.
+    fn match_patterns(&self, host: &str) -> impl Iterator<Item = &[(Name, Vec<PortRange>)]> {
+        HostPattern::list_matching(host).filter_map(|pattern| self.get_host_index().get(&pattern).map(Vec::as_slice))
+    }
+
+    /// Like [`Self::match_host`], for the name of a DNS record. `_ldap._tcp.corp.example` also belongs to `corp.example`.
+    pub fn match_record_name(&self, name: &str) -> impl Iterator<Item = &(Name, Vec<PortRange>)> {
+        let last_attribute = name.rsplit_once("._").map(|(_, rest)| rest).or(name.strip_prefix('_'));
+        let owner = last_attribute.and_then(|rest| rest.split_once('.')).map(|(_, owner)| owner);
+        owner.into_iter().chain([name]).flat_map(|host| self.match_host(host))
+    }
+
+    /// Returns a service of `groups` that has `name`, and the destination by which its site is asked for the records.
+    pub fn create_record_query(
+        &self,
+        name: &str,
+        record_type: RecordType,
+        groups: &[GroupId],
+    ) -> Option<(Name, Destination)> {
+        self.match_record_name(name).flat_map(|(_, ports)| ports).find_map(|range| {
+            let destination = Destination::from_record_name(name, range.first, record_type).ok()?;
+            let destination = destination.with_protocol(range.protocol);
+            let service = self.resolve_destination(&destination)?;
+            self.authorize(groups, service.as_str()).is_ok().then_some((service, destination))
+        })
     }
 
     /// Iterates over the services whose `hosts` match `host`, each with the ports of that entry, from the most specific
@@ -74,10 +103,16 @@ impl Directory {
     /// which accepts its port or does not exist.
     pub fn find_host(&self, destination: &Destination) -> Result<Option<&Name>, PortError> {
         let (host, protocol) = (destination.host(), destination.protocol);
+        let has_port = |(_, ports): &&(Name, Vec<PortRange>)| {
+            destination.port.is_some_and(|port| ports.iter().any(|range| range.contains(protocol, port)))
+        };
+        if destination.record_type.is_some() {
+            return Ok(self.match_record_name(host).find(has_port).map(|(service, _)| service));
+        }
         let name = host.strip_suffix(DOMAIN_SUFFIX).unwrap_or(host);
         let named = self.contents.services.get(name).filter(|_| destination.get_address().is_none());
         let selected = match destination.port {
-            Some(port) => self.match_host(host).find(|(_, ports)| ports.iter().any(|it| it.contains(protocol, port))),
+            Some(_) => self.match_host(host).find(has_port),
             None if named.is_some() => None,
             None => self.match_patterns(host).next().and_then(|entries| {
                 let has_protocol = |(_, ports): &&(_, Vec<PortRange>)| ports.iter().any(|it| it.protocol == protocol);
@@ -219,6 +254,23 @@ mod tests {
         }
         for text in ["example:80", "notexample:80"] {
             assert_eq!(directory.find_host(&text.parse().unwrap()), Ok(None), "{text}");
+        }
+    }
+
+    #[test]
+    fn record_query_needs_a_service_that_has_the_name() {
+        let directory = create_directory(&[("domain", 445, &["corp.example"]), ("plant", 1, &["*.plant.example"])]);
+        for (text, expected) in [
+            ("_ldap._tcp.dc._msdcs.corp.example:445/srv", Some("domain")),
+            ("corp.example:445/txt", Some("domain")),
+            ("_sip._udp.plant.example:53/udp/srv", Some("plant")),
+            ("_ldap._tcp.other.corp.example:445/srv", None),
+            ("_ldap._tcp.corp.example:1/srv", None),
+            ("domain:445/txt", None),
+        ] {
+            let destination: Destination = text.parse().unwrap();
+            assert_eq!(destination.to_string(), text);
+            assert_eq!(directory.resolve_destination(&destination).as_ref().map(Name::as_str), expected, "{text}");
         }
     }
 

@@ -257,6 +257,15 @@ impl Client {
         self.groups.borrow().clone()
     }
 
+    /// Returns when the directory or the groups have changed since the last call on this handle.
+    pub async fn wait_for_change(&mut self) {
+        tokio::select! {
+            Ok(()) = self.directory.changed() => {}
+            Ok(()) = self.groups.changed() => {}
+            else => std::future::pending().await,
+        }
+    }
+
     pub fn get_directory(&self) -> Arc<Directory> {
         self.directory.borrow().clone().expect("a client starts with a directory")
     }
@@ -487,6 +496,16 @@ impl Client {
             metrics.into_registry()
         })
         .await
+    }
+
+    /// Resets the streams of the attached sockets whose local address `is_match` accepts.
+    pub fn reset_sockets(&self, is_match: impl Fn(std::net::SocketAddr) -> bool + Send + 'static) {
+        self.handle.send(move |worker| {
+            let Endpoint { node, pump, context, .. } = &mut worker.endpoint;
+            for key in pump.find_streams(|addresses| is_match(addresses.local)) {
+                node.engine().end_stream(context.clock.now(), key, weir_proto::wire::Outcome::Reset(Reason::Draining));
+            }
+        });
     }
 
     /// Refuses new streams, and gives the open ones 3 s to finish.

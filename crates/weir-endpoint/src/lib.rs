@@ -22,6 +22,7 @@ mod connector;
 mod connector_checks;
 mod endpoint;
 mod events;
+mod flow;
 mod measurements;
 mod metrics;
 mod process_files;
@@ -36,6 +37,7 @@ pub use connector::{Connector, ConnectorOptions};
 #[cfg(target_os = "linux")]
 pub use connector::{DirectoryState, HandoverCounts, HandoverError, StoppedConnector};
 pub use events::{AUDIT_LOG_TARGET, Event};
+pub use flow::{Flow, FlowDecoder, FlowEvent, record_malformed_datagram};
 pub use measurements::Measurement;
 pub use pump::{InputFilter, SocketAdapter, Verdict};
 pub use stream::{Stream, StreamError};

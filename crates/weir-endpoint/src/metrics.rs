@@ -31,6 +31,7 @@ pub(crate) fn add_endpoint_metrics(
     budget: &Budget,
     workers: Vec<WorkerStatistics>,
 ) {
+    crate::flow::add_flow_metrics(metrics);
     metrics.add_gauge("streams", "Open streams", statistics.stream_count);
     metrics.add_gauge("interrupted_streams", "Streams that wait to resume", statistics.interrupted_count);
     metrics.add_gauge("credit_blocked_streams", "Streams that wait for stream credit", statistics.credit_blocked_count);

@@ -68,15 +68,21 @@ pub fn is_bare_name_routed(name: &Name) -> bool {
     !name.as_str().contains('.') && name.as_str() != "localhost"
 }
 
-/// The names that a browser with the PAC file sends to the proxy.
+/// The names that a browser with the PAC file sends to the proxy, or that the TUN device captures.
 pub struct ProxiedNames {
     directory: Arc<Directory>,
     groups: Vec<GroupId>,
+    is_device: bool,
 }
 
 impl ProxiedNames {
     pub fn new(client: &Client) -> Self {
-        Self { directory: client.get_directory(), groups: client.get_groups() }
+        Self { directory: client.get_directory(), groups: client.get_groups(), is_device: false }
+    }
+
+    #[cfg(target_os = "linux")]
+    pub fn for_device(client: &Client) -> Self {
+        Self { is_device: true, ..Self::new(client) }
     }
 
     /// Returns the service that the browser loads `host` and `port` from.
@@ -87,6 +93,10 @@ impl ProxiedNames {
             return name.filter(|name| self.directory.contents().services.get(name.as_str()).is_some());
         }
         let listed = self.directory.find_host(&destination).ok()?.cloned();
+        // The access network may answer a bare name, and may have an address that a service's subnet has too.
+        if self.is_device {
+            return listed.filter(|_| destination.get_address().is_none() && host.contains('.'));
+        }
         if let Some(address) = destination.get_address() {
             return listed
                 .filter(|name| address.is_ipv4() && self.directory.authorize(&self.groups, name.as_str()).is_ok());
@@ -153,7 +163,8 @@ impl Provenance {
         let authority = parse_authority(&self.host, HTTP_PORT);
         let is_proxied_name = names.zip(authority.as_ref()).is_some_and(|(names, authority)| {
             // The directory may not list a new service yet.
-            authority.0.strip_suffix(DOMAIN_SUFFIX).unwrap_or(&authority.0) == service.as_str()
+            authority.0.strip_suffix(DOMAIN_SUFFIX).or((!names.is_device).then_some(&authority.0))
+                == Some(service.as_str())
                 || names.find_service(authority).as_ref() == Some(service)
         });
         if !is_proxied_name && !policy.allows_authority(&self.host) {
@@ -272,7 +283,7 @@ mod tests {
     }
 
     fn check_headers(headers: &str, allowed_hosts: &[&str]) -> Result<(), BrowserError> {
-        let names = ProxiedNames { directory: create_directory().into(), groups: Vec::new() };
+        let names = ProxiedNames { directory: create_directory().into(), groups: Vec::new(), is_device: false };
         scan_request(headers, allowed_hosts, Some(&names))
     }
 
@@ -309,6 +320,20 @@ mod tests {
         ] {
             assert_eq!(check_headers(headers, &[]), Ok(()), "{headers}");
             assert!(scan_request(headers, &[], None).is_err(), "{headers}");
+        }
+    }
+
+    #[test]
+    fn device_trusts_only_the_names_that_it_captures() {
+        let names = ProxiedNames { directory: create_directory().into(), groups: Vec::new(), is_device: true };
+        for (headers, expected) in [
+            ("Host: git.paris.weir\r\nOrigin: http://wiki.weir", true),
+            ("Host: git.corp.example\r\nOrigin: https://wiki.corp.example", true),
+            ("Host: git.paris", false),
+            ("Host: rebound.example", false),
+            ("Host: git.corp.example\r\nOrigin: http://wiki", false),
+        ] {
+            assert_eq!(scan_request(headers, &[], Some(&names)).is_ok(), expected, "{headers}");
         }
     }
 

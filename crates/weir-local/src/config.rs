@@ -6,7 +6,7 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-use weir_directory::Destination;
+use weir_directory::{Destination, Protocol};
 
 use crate::BindError;
 
@@ -52,7 +52,12 @@ impl Default for LocalConfig {
 impl LocalConfig {
     /// Checks that every address is allowed, and that no two conflict.
     pub fn check_addresses(&self) -> Result<(), BindError> {
-        let settings = self.list_settings();
+        [Protocol::Tcp, Protocol::Udp]
+            .into_iter()
+            .try_for_each(|protocol| self.check_settings(&self.list_settings(protocol)))
+    }
+
+    fn check_settings(&self, settings: &[(String, SocketAddr)]) -> Result<(), BindError> {
         for (index, (key, address)) in settings.iter().enumerate() {
             self.check_address(key, *address)?;
             if let Some((other_key, _)) = settings[..index].iter().find(|(_, other)| is_same_port(*address, *other)) {
@@ -66,15 +71,21 @@ impl LocalConfig {
         Ok(())
     }
 
-    /// Returns the key of the setting that cannot listen beside `address`.
+    /// Returns the key of the setting that cannot listen beside the TCP port `address`.
     pub fn find_conflicting_setting(&self, address: SocketAddr) -> Option<String> {
-        self.list_settings().into_iter().find(|(_, other)| is_same_port(address, *other)).map(|(key, _)| key)
+        self.list_settings(Protocol::Tcp)
+            .into_iter()
+            .find(|(_, other)| is_same_port(address, *other))
+            .map(|(key, _)| key)
     }
 
-    fn list_settings(&self) -> Vec<(String, SocketAddr)> {
+    fn list_settings(&self, protocol: Protocol) -> Vec<(String, SocketAddr)> {
         let proxies = [("control", self.control), ("socks", self.socks), ("http", self.http)];
-        let proxies = proxies.into_iter().filter_map(|(key, address)| Some((key.to_owned(), address?)));
-        let forwards = self.forwards.iter().map(|(destination, &address)| (format!("forwards.{destination}"), address));
+        let proxies = proxies
+            .into_iter()
+            .filter_map(|(key, address)| Some((key.to_owned(), address.filter(|_| protocol == Protocol::Tcp)?)));
+        let forwards = self.forwards.iter().filter(|(destination, _)| destination.protocol == protocol);
+        let forwards = forwards.map(|(destination, &address)| (format!("forwards.{destination}"), address));
         proxies.chain(forwards).collect()
     }
 

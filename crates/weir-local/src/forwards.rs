@@ -3,18 +3,20 @@
 use std::{collections::BTreeMap, net::SocketAddr, sync::Arc};
 
 use tokio::{
-    net::{TcpListener, TcpStream},
+    net::{TcpListener, TcpStream, UdpSocket},
     sync::Mutex,
     task::JoinSet,
 };
-use weir_directory::Destination;
+use weir_directory::{Destination, Protocol};
 
 use crate::{
     BindError, LocalConfig,
     config::is_same_port,
+    flows::FlowTable,
     gateway::{Gateway, Tunnel},
-    listeners::{accept_connections, bind_setting},
+    listeners::{accept_connections, bind_address, bind_setting},
     target::Target,
+    udp,
     users::UserPolicy,
 };
 
@@ -36,7 +38,12 @@ struct Forward {
 pub struct BoundForward {
     configured_address: SocketAddr,
     pub bound_address: SocketAddr,
-    listener: TcpListener,
+    listener: Listener,
+}
+
+enum Listener {
+    Tcp(TcpListener),
+    Udp(UdpSocket),
 }
 
 impl BoundForward {
@@ -46,8 +53,15 @@ impl BoundForward {
         destination: &Destination,
         address: SocketAddr,
     ) -> Result<Self, BindError> {
-        let (listener, bound_address) = bind_setting(config, &format!("forwards.{destination}"), address)?;
-        users.watch_listener(&listener);
+        let key = format!("forwards.{destination}");
+        let (listener, bound_address) = if destination.protocol == Protocol::Udp {
+            let (socket, bound_address) = bind_setting(config, &key, address, udp::bind_udp_address)?;
+            (Listener::Udp(socket), bound_address)
+        } else {
+            let (listener, bound_address) = bind_setting(config, &key, address, bind_address)?;
+            users.watch_listener(&listener);
+            (Listener::Tcp(listener), bound_address)
+        };
         Ok(Self { configured_address: address, bound_address, listener })
     }
 }
@@ -69,9 +83,14 @@ impl Forwards {
     fn serve(&self, destination: Destination, bound: BoundForward) -> Forward {
         let BoundForward { configured_address, bound_address, listener } = bound;
         let (gateway, users, mut task) = (self.gateway.clone(), self.users.clone(), JoinSet::new());
-        task.spawn(accept_connections(listener, move |socket| {
-            serve_connection(gateway.clone(), users.clone(), destination.clone(), socket)
-        }));
+        match listener {
+            Listener::Tcp(listener) => task.spawn(accept_connections(listener, move |socket| {
+                serve_connection(gateway.clone(), users.clone(), destination.clone(), socket)
+            })),
+            Listener::Udp(socket) => {
+                task.spawn(udp::serve_forward(FlowTable::new(gateway.client, users, 0), socket, destination))
+            }
+        };
         Forward { configured_address, bound_address, task }
     }
 

@@ -47,10 +47,19 @@ impl Gateway {
 
     /// Returns once the service has accepted. A stream that starts with a foreign page's request is reset.
     pub async fn attach_socket(&self, tunnel: Tunnel) -> Result<Attached, AttachError> {
+        let proxied_names = (!tunnel.success_reply.is_empty()).then(|| ProxiedNames::new(&self.client));
+        self.attach_with_names(tunnel, proxied_names).await
+    }
+
+    /// Like [`Self::attach_socket`]. A browser has loaded the pages of `proxied_names` through this client.
+    pub async fn attach_with_names(
+        &self,
+        tunnel: Tunnel,
+        proxied_names: Option<ProxiedNames>,
+    ) -> Result<Attached, AttachError> {
         let Tunnel { target: Target { service, destination, isolation_key }, socket, initial_data, success_reply } =
             tunnel;
         let (mut scanner, policy, name) = (HeadScanner::default(), self.policy.clone(), service.clone());
-        let proxied_names = (!success_reply.is_empty()).then(|| ProxiedNames::new(&self.client));
         let input_filter: Option<InputFilter> = Some(Box::new(move |chunk| {
             let Some(provenance) = scanner.scan_chunk(chunk) else {
                 return scanner.is_within_request().then_some(Verdict::Hold);

@@ -7,7 +7,10 @@ mod browser;
 mod command;
 mod config;
 pub mod control;
+#[cfg(target_os = "linux")]
+mod device;
 mod diagnosis;
+mod flows;
 mod forwards;
 mod gateway;
 mod http;
@@ -15,11 +18,15 @@ mod listeners;
 mod socket;
 mod socks;
 mod target;
+mod udp;
 mod users;
 
 pub use command::{Command, CommandContext, protect_output_socket, run_command};
 pub use config::LocalConfig;
 pub use control::ControlClient;
+#[cfg(target_os = "linux")]
+pub use device::DeviceGateway;
+pub use flows::{FlowKey, FlowTable};
 pub use listeners::{BindError, Interfaces, ListenAddresses, Listeners};
 #[cfg(target_os = "linux")]
 pub use users::backlog::{WATCHER_COMMAND, watch_backlogs};
@@ -35,6 +42,6 @@ pub mod parsers {
             head::{RequestHead, ResponseHead},
             peer::Peer,
         },
-        socks::{Negotiation, negotiate_target},
+        socks::{Negotiation, negotiate_target, split_datagram},
     };
 }

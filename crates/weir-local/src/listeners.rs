@@ -65,7 +65,7 @@ pub struct Listeners {
 impl Listeners {
     /// Binds every port, and publishes the control API in `state_directory`. Connections wait for [`Self::serve`].
     pub async fn bind(config: &LocalConfig, state_directory: &StateDirectory) -> Result<Self, BindError> {
-        let bind_key = |key: &str, address| bind_setting(config, key, address);
+        let bind_key = |key: &str, address| bind_setting(config, key, address, bind_address);
         let (mut listeners, mut addresses) = (Vec::new(), ListenAddresses::default());
         // First, so that a second client is told about the first rather than about a port in use.
         if let Some(address) = config.control {
@@ -107,7 +107,14 @@ impl Listeners {
         for (interface, listener) in listeners {
             let (gateway, users) = (gateway.clone(), users.clone());
             match interface {
-                Interface::Socks => tasks.spawn(accept_applications(listener, gateway, users, socks::serve_connection)),
+                Interface::Socks => tasks.spawn(accept_applications(
+                    listener,
+                    gateway,
+                    users.clone(),
+                    move |gateway, socket, is_allowed| {
+                        socks::serve_connection(gateway, users.clone(), socket, is_allowed)
+                    },
+                )),
                 Interface::Http => tasks.spawn(accept_applications(listener, gateway, users, proxy::serve_connection)),
                 Interface::Control(publication) => {
                     let server =
@@ -117,12 +124,20 @@ impl Listeners {
                 }
             };
         }
-        Interfaces { forwards, _tasks: tasks, _publications: publications }
+        Interfaces {
+            #[cfg(target_os = "linux")]
+            device_gateway: crate::DeviceGateway { gateway, users },
+            forwards,
+            _tasks: tasks,
+            _publications: publications,
+        }
     }
 }
 
 /// The ports of a running client.
 pub struct Interfaces {
+    #[cfg(target_os = "linux")]
+    pub device_gateway: crate::DeviceGateway,
     forwards: Arc<Forwards>,
     _tasks: JoinSet<()>,
     _publications: Vec<Publication>,
@@ -140,10 +155,10 @@ async fn accept_applications<F: Future<Output = ()> + Send + 'static>(
     listener: TcpListener,
     gateway: Gateway,
     users: Arc<UserPolicy>,
-    serve_connection: fn(Gateway, TcpStream, bool) -> F,
+    serve_connection: impl Fn(Gateway, TcpStream, bool) -> F + Clone + Send + 'static,
 ) {
     accept_connections(listener, |socket| {
-        let (gateway, users) = (gateway.clone(), users.clone());
+        let (gateway, users, serve_connection) = (gateway.clone(), users.clone(), serve_connection.clone());
         async move {
             let is_user_allowed = users.allows_peer(&socket).await;
             serve_connection(gateway, socket, is_user_allowed).await;
@@ -153,11 +168,12 @@ async fn accept_applications<F: Future<Output = ()> + Send + 'static>(
 }
 
 /// `key` names the setting in an error.
-pub(crate) fn bind_setting(
+pub(crate) fn bind_setting<S>(
     config: &LocalConfig,
     key: &str,
     address: SocketAddr,
-) -> Result<(TcpListener, SocketAddr), BindError> {
+    bind_address: fn(SocketAddr) -> io::Result<(S, SocketAddr)>,
+) -> Result<(S, SocketAddr), BindError> {
     config.check_address(key, address)?;
     bind_address(address).map_err(|error| BindError::Listen { key: key.into(), address, error })
 }

@@ -1,6 +1,12 @@
 //! SOCKS5 (RFC 1928) with username authentication (RFC 1929).
 
-use std::{io, net::IpAddr};
+use std::{
+    io,
+    net::{IpAddr, SocketAddr},
+    sync::Arc,
+};
+
+use futures_util::FutureExt;
 
 use tokio::{
     io::{AsyncBufRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader},
@@ -12,9 +18,12 @@ use weir_endpoint::LookupError;
 use weir_proto::wire::Reason;
 
 use crate::{
+    flows::FlowTable,
     gateway::{Gateway, HANDSHAKE_TIMEOUT, Tunnel},
     socket::{SocketIo, close_with_reply},
-    target::Target,
+    target::{Target, get_isolation_key},
+    udp::{bind_udp_address, relay_datagrams},
+    users::UserPolicy,
 };
 
 const VERSION: u8 = 5;
@@ -23,6 +32,7 @@ const METHOD_NONE: u8 = 0;
 const METHOD_USERNAME: u8 = 2;
 const METHOD_UNACCEPTABLE: u8 = 0xff;
 const COMMAND_CONNECT: u8 = 1;
+const COMMAND_UDP_ASSOCIATE: u8 = 3;
 const ADDRESS_IPV4: u8 = 1;
 const ADDRESS_DOMAIN: u8 = 3;
 const ADDRESS_IPV6: u8 = 4;
@@ -65,11 +75,14 @@ pub enum Negotiation {
         destination: Destination,
         username: Vec<u8>,
     },
+    Associate {
+        username: Vec<u8>,
+    },
     /// Holds the last reply.
     Refuse(Vec<u8>),
 }
 
-pub async fn serve_connection(gateway: Gateway, socket: TcpStream, is_user_allowed: bool) {
+pub async fn serve_connection(gateway: Gateway, users: Arc<UserPolicy>, socket: TcpStream, is_user_allowed: bool) {
     let mut reader = BufReader::with_capacity(1024, SocketIo(&socket));
     match timeout(HANDSHAKE_TIMEOUT, negotiate_target(&mut reader)).await {
         Ok(Ok(_)) if !is_user_allowed => close_with_reply(socket, &ReplyCode::NotAllowed.encode()).await,
@@ -86,9 +99,26 @@ pub async fn serve_connection(gateway: Gateway, socket: TcpStream, is_user_allow
             let tunnel = Tunnel { target, socket, initial_data, success_reply };
             gateway.open_tunnel(tunnel, |reason| std::future::ready(ReplyCode::from(reason).encode())).await;
         }
+        Ok(Ok(Negotiation::Associate { username })) => {
+            let flows = FlowTable::new(gateway.client, users, get_isolation_key(&username));
+            let _ = serve_association(flows, socket).await;
+        }
         Ok(Ok(Negotiation::Refuse(reply))) => close_with_reply(socket, &reply).await,
         Ok(Err(error)) => tracing::debug!(event = "socks_handshake_failed", %error),
         Err(_) => tracing::debug!(event = "socks_handshake_failed", error = "timed out"),
+    }
+}
+
+/// Relays the datagrams of the host of `control`, until that connection ends.
+async fn serve_association(flows: FlowTable<Vec<u8>>, control: TcpStream) -> io::Result<()> {
+    let (peer, local) = (control.peer_addr()?.ip().to_canonical(), control.local_addr()?.ip().to_canonical());
+    let (socket, address) = bind_udp_address((local, 0).into())?;
+    let (mut control, mut sink) = (SocketIo(&control), tokio::io::sink());
+    control.write_all(&encode_association_reply(address)).await?;
+    let split_request = |sender: SocketAddr, bytes: &[u8]| split_datagram(bytes).filter(|_| sender.ip() == peer);
+    tokio::select! {
+        () = relay_datagrams(flows, socket, split_request) => Ok(()),
+        result = tokio::io::copy(&mut control, &mut sink) => result.map(drop),
     }
 }
 
@@ -114,21 +144,45 @@ pub async fn negotiate_target(stream: &mut (impl AsyncBufRead + AsyncWrite + Unp
     let mut header = [0; 3];
     stream.read_exact(&mut header).await?;
     let [command, _reserved, address_type] = header;
-    let destination = match address_type {
-        ADDRESS_DOMAIN => Destination::new(&String::from_utf8_lossy(&read_field(stream).await?), None),
-        ADDRESS_IPV4 => Ok(Destination::from_address(IpAddr::V4(stream.read_u32().await?.into()), None)),
-        ADDRESS_IPV6 => Ok(Destination::from_address(IpAddr::V6(stream.read_u128().await?.into()), None)),
-        _ => return Ok(Negotiation::Refuse(ReplyCode::AddressTypeNotSupported.encode())),
+    let Some(destination) = read_destination(stream, address_type).await? else {
+        return Ok(Negotiation::Refuse(ReplyCode::AddressTypeNotSupported.encode()));
     };
-    let port = stream.read_u16().await?;
     Ok(match (command, destination) {
-        (COMMAND_CONNECT, Ok(mut destination)) => {
-            destination.port = Some(port);
-            Negotiation::Connect { destination, username }
-        }
+        (COMMAND_CONNECT, Ok(destination)) => Negotiation::Connect { destination, username },
         (COMMAND_CONNECT, Err(DestinationError)) => Negotiation::Refuse(ReplyCode::HostUnreachable.encode()),
+        // The address would be that of the application's UDP socket, which most do not know yet.
+        (COMMAND_UDP_ASSOCIATE, _) => Negotiation::Associate { username },
         _ => Negotiation::Refuse(ReplyCode::CommandNotSupported.encode()),
     })
+}
+
+/// Returns `None` for an unknown `address_type`.
+async fn read_destination(
+    stream: &mut (impl AsyncBufRead + Unpin),
+    address_type: u8,
+) -> io::Result<Option<Result<Destination, DestinationError>>> {
+    let host = match address_type {
+        ADDRESS_DOMAIN => String::from_utf8_lossy(&read_field(stream).await?).into(),
+        ADDRESS_IPV4 => IpAddr::V4(stream.read_u32().await?.into()).to_string(),
+        ADDRESS_IPV6 => IpAddr::V6(stream.read_u128().await?.into()).to_string(),
+        _ => return Ok(None),
+    };
+    Ok(Some(Destination::new(&host, Some(stream.read_u16().await?))))
+}
+
+/// Returns the destination of an application's datagram, and the size of its header. A fragment has neither.
+pub fn split_datagram(datagram: &[u8]) -> Option<(Destination, usize)> {
+    let (&[0, 0, 0, address_type], mut rest) = datagram.split_first_chunk()? else { return None };
+    let destination = read_destination(&mut rest, address_type).now_or_never()?.ok()??.ok()?;
+    Some((destination, datagram.len() - rest.len()))
+}
+
+fn encode_association_reply(address: SocketAddr) -> Vec<u8> {
+    let (address_type, octets) = match address.ip() {
+        IpAddr::V4(ip) => (ADDRESS_IPV4, ip.octets().to_vec()),
+        IpAddr::V6(ip) => (ADDRESS_IPV6, ip.octets().to_vec()),
+    };
+    [&[VERSION, ReplyCode::Succeeded as u8, 0, address_type], &octets[..], &address.port().to_be_bytes()].concat()
 }
 
 async fn check_version(stream: &mut (impl AsyncBufRead + Unpin), expected: u8) -> io::Result<()> {
@@ -146,7 +200,6 @@ async fn read_field(stream: &mut (impl AsyncBufRead + Unpin)) -> io::Result<Vec<
 
 #[cfg(test)]
 mod tests {
-    use futures_util::FutureExt;
     use proptest::{collection::vec, prelude::*, test_runner::RngSeed};
     use tokio::io::AsyncRead;
 
@@ -210,7 +263,7 @@ mod tests {
     fn unsupported_requests_get_their_reply_codes() {
         let cases: [(&[u8], u8); 4] = [
             (b"\x02\0\x03\x01a\0\0", 7),
-            (b"\x03\0\x01\0\0\0\0\0\0", 7),
+            (b"\x04\0\x01\0\0\0\0\0\0", 7),
             (b"\x01\0\x09", 8),
             (b"\x01\0\x03\x02\xff\n\0\x50", 4),
         ];

@@ -13,12 +13,16 @@ pub struct Target {
 }
 
 impl Target {
-    /// Distinct usernames select distinct circuits. The empty one selects the default circuit.
     pub fn new(service: Name, destination: Destination, username: &[u8]) -> Self {
-        let mut hasher = DefaultHasher::new();
-        hasher.write(username);
-        Self { service, destination, isolation_key: if username.is_empty() { 0 } else { hasher.finish() } }
+        Self { service, destination, isolation_key: get_isolation_key(username) }
     }
+}
+
+/// Distinct usernames select distinct circuits. The empty one selects the default circuit.
+pub fn get_isolation_key(username: &[u8]) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    hasher.write(username);
+    if username.is_empty() { 0 } else { hasher.finish() }
 }
 
 #[cfg(test)]

@@ -1,4 +1,4 @@
-//! Reads Linux's table of TCP sockets through `sock_diag`, which finds one socket by hash. `/proc/net/tcp` would list
+//! Reads Linux's tables of TCP and UDP sockets through `sock_diag`, which finds one socket by hash. `/proc/net/tcp` would list
 //! every socket of the machine.
 
 use std::{
@@ -66,8 +66,19 @@ impl SocketTable {
 
     /// Returns `None` once the socket has been reset, or has been closed and has had its FIN acknowledged.
     pub fn find_socket(&mut self, local: SocketAddr, remote: SocketAddr) -> io::Result<Option<SocketEntry>> {
+        self.find_entry(libc::IPPROTO_TCP, local, remote)
+    }
+
+    /// Returns the UDP socket that would receive a datagram from `remote` to `local`.
+    pub fn find_udp_socket(&mut self, local: SocketAddr, remote: SocketAddr) -> io::Result<Option<SocketEntry>> {
+        // For UDP the kernel takes the source and the destination of a packet.
+        self.find_entry(libc::IPPROTO_UDP, remote, local)
+    }
+
+    fn find_entry(&mut self, protocol: i32, local: SocketAddr, remote: SocketAddr) -> io::Result<Option<SocketEntry>> {
         let [local, remote] = [local, remote].map(|it| SocketAddr::new(it.ip().to_canonical(), it.port()));
-        let mut query_interface = |index| self.query_sockets(local, remote, Some(index)).map(|mut it| it.pop());
+        let mut query_interface =
+            |index| self.query_sockets(protocol, local, remote, Some(index)).map(|mut it| it.pop());
         if let Some(entry) = query_interface(0)? {
             return Ok(Some(entry));
         }
@@ -78,7 +89,7 @@ impl SocketTable {
     /// Returns the connections that wait for an `accept` at the port and address family of `listener`. The kernel walks
     /// its whole table for this.
     pub fn list_backlog(&mut self, listener: SocketAddr) -> io::Result<Vec<SocketEntry>> {
-        let mut entries = self.query_sockets(listener, SocketAddr::new(listener.ip(), 0), None)?;
+        let mut entries = self.query_sockets(libc::IPPROTO_TCP, listener, SocketAddr::new(listener.ip(), 0), None)?;
         entries.retain(|entry| !entry.has_descriptor);
         Ok(entries)
     }
@@ -86,11 +97,12 @@ impl SocketTable {
     /// Without `interface_index`, it lists the open connections that have the port of `local`.
     fn query_sockets(
         &mut self,
+        protocol: i32,
         local: SocketAddr,
         remote: SocketAddr,
         interface_index: Option<u32>,
     ) -> io::Result<Vec<SocketEntry>> {
-        self.socket.send(&encode_request(local, remote, interface_index))?;
+        self.socket.send(&encode_request(protocol, local, remote, interface_index))?;
         let mut entries = Vec::new();
         loop {
             let size = self.socket.read(&mut self.reply)?;
@@ -177,7 +189,7 @@ fn list_interface_indexes() -> io::Result<Vec<u32>> {
 }
 
 /// `struct nlmsghdr`, then `struct inet_diag_req_v2` for any cookie.
-fn encode_request(local: SocketAddr, remote: SocketAddr, interface_index: Option<u32>) -> Vec<u8> {
+fn encode_request(protocol: i32, local: SocketAddr, remote: SocketAddr, interface_index: Option<u32>) -> Vec<u8> {
     let encode_ip = |address: SocketAddr| match address.ip() {
         IpAddr::V4(ip) => (u128::from(ip.to_bits()) << 96).to_be_bytes(),
         IpAddr::V6(ip) => ip.octets(),
@@ -192,7 +204,7 @@ fn encode_request(local: SocketAddr, remote: SocketAddr, interface_index: Option
         &SOCK_DIAG_BY_FAMILY.to_ne_bytes(),
         &(flags as u16).to_ne_bytes(),
         &[0; 8],
-        &[family as u8, libc::IPPROTO_TCP as u8, attribute_mask, 0],
+        &[family as u8, protocol as u8, attribute_mask, 0],
         &state_mask.to_ne_bytes(),
         &local.port().to_be_bytes(),
         &remote.port().to_be_bytes(),

@@ -115,7 +115,7 @@ fn format_path(path: PathBuf) -> Result<String> {
     path.to_str().map(String::from).with_context(|| format!("the path {} is not UTF-8", path.display()))
 }
 
-fn run_program(program: &str, arguments: &[&str]) -> Result<()> {
+pub fn run_program(program: &str, arguments: &[&str]) -> Result<()> {
     let output = Command::new(program).args(arguments).output().with_context(|| format!("cannot run {program}"))?;
     let error = String::from_utf8_lossy(&output.stderr);
     ensure!(output.status.success(), "`{program} {}` failed: {}", arguments.join(" "), error.trim());

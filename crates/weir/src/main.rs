@@ -12,6 +12,8 @@ mod logging;
 mod node;
 mod signals;
 #[cfg(target_os = "linux")]
+mod tun;
+#[cfg(target_os = "linux")]
 mod upgrade;
 
 use std::{
@@ -55,6 +57,10 @@ enum Command {
         #[command(subcommand)]
         command: Option<install::InstallCommand>,
     },
+    /// Let every program reach services by their real names, through a TUN device (needs root)
+    #[cfg(target_os = "linux")]
+    #[command(subcommand)]
+    Tun(tun::TunCommand),
     /// Add or remove a port forward, in the running client and in its file
     #[command(subcommand)]
     Forward(forward::ForwardCommand),
@@ -106,6 +112,8 @@ fn run_command(CommandLine { config: config_path, command }: CommandLine) -> Res
         Command::Client { command: Some(command) } => {
             run_single_threaded(install::run_command(command, &load_config()?))?
         }
+        #[cfg(target_os = "linux")]
+        Command::Tun(command) => run_single_threaded(tun::run_command(command))?,
         Command::Forward(command) => run_single_threaded(forward::run_command(command, load_config()?))?,
         Command::Local(command) => {
             let is_connect = matches!(command, weir_local::Command::Connect { .. });

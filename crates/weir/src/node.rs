@@ -25,12 +25,25 @@ pub async fn run_client(config: Config) -> Result<()> {
     let state_directory = config.get_state_directory()?;
     let listeners = weir_local::Listeners::bind(&config.client.local, &state_directory).await?;
     let client = Client::start(ClientOptions {
-        state_directory,
+        state_directory: state_directory.clone(),
         dialer: config.create_dialer()?,
         config: config.client.to_client_config(),
     })
     .await?;
     let interfaces = listeners.serve(client.clone());
+    #[cfg(target_os = "linux")]
+    let tun = config
+        .client
+        .tun
+        .then(|| weir_tun::Tun::start(interfaces.device_gateway.clone(), state_directory))
+        .transpose()?;
+    let collect_metrics = async || {
+        #[cfg_attr(not(target_os = "linux"), allow(unused_mut))]
+        let mut registry = client.collect_metrics().await;
+        #[cfg(target_os = "linux")]
+        tun.iter().for_each(|tun| tun.add_metrics(&mut registry));
+        registry
+    };
     // It owns the ports, which therefore close before the shutdown.
     let reload_forwards = async move {
         loop {
@@ -51,9 +64,7 @@ pub async fn run_client(config: Config) -> Result<()> {
             }
         }
     };
-    process
-        .run(async || client.collect_metrics().await, reload_forwards, client.drain_streams(), client.shutdown())
-        .await
+    process.run(collect_metrics, reload_forwards, client.drain_streams(), client.shutdown()).await
 }
 
 #[cfg(feature = "server")]

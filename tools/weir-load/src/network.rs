@@ -59,6 +59,8 @@ pub enum Access {
     Http,
     /// The chunked bodies of one plain request through the HTTP proxy.
     HttpRequest,
+    /// Plain connections to each service's name, for the client that has the TUN device.
+    Tun,
     /// One `weir connect` process for each stream.
     Stdio,
     /// A Weir client inside the generator, with the identity of each of the network's clients.
@@ -101,6 +103,7 @@ impl Network {
             Access::Forward => (forward, "forwards"),
             Access::Http => (client.http.map(Dialer::HttpConnect), "http"),
             Access::HttpRequest => (client.http.map(Dialer::HttpRequest), "http"),
+            Access::Tun => return Ok(Dialer::Direct(None)),
             Access::Library => {
                 let describe_error = |error| format!("cannot start client {client_index} of network.json: {error:#}");
                 return Dialer::from_config_file(&get_config_path()?)

@@ -159,7 +159,7 @@ impl SessionSockets {
             Ok(attachment) => attachment,
             Err(error) => return session.refuse_stream(now, key, targets.record_failure(now, service, &error)),
         };
-        targets.record_health(&service, true);
+        attachment.socket.visit_socket(|_| targets.record_health(&service, true));
         session.accept_stream(now, key);
         let Some(mut report) = session.engine().describe_stream(now, key) else { return };
         self.pump.attach(context, key, Attachment { rate_limited_service: Some(service), ..attachment }, thread_index);

@@ -89,6 +89,7 @@ impl Application {
                 engine.get_confirmed_offset(key),
                 engine.is_confirmation_current(key),
             );
+            adapter.record_backlog(engine.count_unsent_bytes(key), self.owner.is_open);
         }
         with_scratch(|scratch| {
             let (plan, output, free_space) = self.plan_transfer(engine, key, limits);

@@ -137,6 +137,10 @@ impl StreamPump {
         self.applications.keys().copied()
     }
 
+    pub fn find_streams(&self, is_match: impl Fn(Addresses) -> bool) -> Vec<StreamKey> {
+        self.keys().filter(|key| self.applications[key].addresses.is_some_and(&is_match)).collect()
+    }
+
     /// The result comes from [`Self::take_connect_result`], unless the stream closes first.
     pub fn start_connect(
         &mut self,
@@ -187,8 +191,10 @@ impl StreamPump {
 
     /// The runtime of the thread at `thread_index` watches the socket.
     pub fn attach(&mut self, context: &PumpContext, key: StreamKey, attachment: Attachment, thread_index: u8) {
-        if let ApplicationSocket::Pipe(pipe) = &attachment.socket {
-            pipe.set_budget(&context.receive_buffer_budget);
+        match &attachment.socket {
+            ApplicationSocket::Pipe(pipe) => pipe.set_budget(&context.receive_buffer_budget),
+            ApplicationSocket::Adapter(adapter, _) => adapter.set_budget(&context.receive_buffer_budget),
+            ApplicationSocket::Tcp(..) => {}
         }
         let (waker, buffer) = (self.ready.create_waker(key), ReceiveBuffer::new(&context.receive_buffer_budget));
         self.applications.insert(key, Box::new(Application::new(attachment, waker, buffer, thread_index)));

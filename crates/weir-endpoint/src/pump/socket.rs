@@ -28,6 +28,10 @@ pub trait SocketAdapter: Send {
     /// Precedes each series of the calls below. The waker of `context` asks for another. `confirmed_offset` counts
     /// the input that the service's kernel has accepted, and is no older than the output if `is_confirmation_current`.
     fn start_transfer(&self, context: &Context<'_>, confirmed_offset: u64, is_confirmation_current: bool);
+    /// Follows each [`Self::start_transfer`], with the input that the stream has taken and not yet sent.
+    fn record_backlog(&self, _unsent_size: usize, _is_open: bool) {}
+    /// Offers the budget for buffers outside the engine, before the first transfer.
+    fn set_budget(&self, _: &weir_proto::budget::Budget) {}
     /// Must ask the kernel, even if the runtime has not seen the socket become readable.
     fn poll_read(&self, context: &mut Context<'_>, buffer: &mut [u8]) -> Poll<io::Result<usize>>;
     fn poll_write(&self, context: &mut Context<'_>, data: &[u8]) -> Poll<io::Result<usize>>;

@@ -18,7 +18,7 @@ use weir_directory::TargetAddress;
 use weir_transport::{Address, Resolver, local_socket, platform};
 
 use super::{AllowedNetwork, Target, is_refusal};
-use crate::events::Addresses;
+use crate::{events::Addresses, flow::open_service_socket, pump::ApplicationSocket};
 
 /// The connection attempt delay of RFC 8305.
 const ATTEMPT_DELAY: Duration = Duration::from_millis(250);
@@ -34,6 +34,8 @@ pub enum ConnectError {
     NoPort,
     #[error("connector.allowed_networks does not allow the address {0}")]
     NotAllowed(IpAddr),
+    #[error("the site's DNS gave no answer: {0}")]
+    Lookup(io::Error),
     #[error(transparent)]
     Service(io::Error),
 }
@@ -85,6 +87,19 @@ impl TargetDialer {
             Ok(socket)
         };
         timeout(self.target.connect_timeout, connect).await.map_err(io::Error::from)?
+    }
+
+    /// UDP has no handshake to race, so the flow takes the first address that has a route. `stream_count` is as in
+    /// [`Purpose::Stream`].
+    pub async fn open_flow(
+        &self,
+        target: &TargetAddress,
+        source_port: Option<u16>,
+        stream_count: usize,
+    ) -> Result<ApplicationSocket, ConnectError> {
+        let addresses = self.resolve_target(target).await?;
+        let open_socket = |&address| open_service_socket(address, source_port, stream_count);
+        Ok(addresses[1..].iter().fold(open_socket(&addresses[0]), |result, it| result.or_else(|_| open_socket(it)))?)
     }
 
     /// Returns the allowed addresses of `target`, in the order in which to try them. There is at least one.

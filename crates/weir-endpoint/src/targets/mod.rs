@@ -4,6 +4,7 @@ mod connect;
 mod health;
 mod lookup;
 mod networks;
+mod records;
 mod system_resolver;
 
 use std::{
@@ -14,7 +15,7 @@ use std::{
 };
 
 use parking_lot::{Mutex, RwLock};
-use weir_directory::{Destination, Directory, Name, Service, ServiceHealth, TargetAddress};
+use weir_directory::{Destination, Directory, Name, Protocol, Service, ServiceHealth, TargetAddress};
 use weir_proto::{
     Instant,
     connector::{ConnectorShared, ServiceLimits},
@@ -28,6 +29,7 @@ use self::{
     connect::{Purpose, ServiceSocket, TargetDialer},
     health::HealthMonitor,
     lookup::TargetLookup,
+    records::RecordResponse,
 };
 use crate::{
     BackgroundRuntime,
@@ -177,7 +179,7 @@ impl Targets {
             }
             let resolver = if has_single_host { &self.resolver } else { &self.request_resolver };
             let dialer = Arc::new(TargetDialer::new(target, networks, resolver.clone()));
-            let is_probed = has_single_host && entry.has_port(weir_directory::Protocol::Tcp, entry.port);
+            let is_probed = has_single_host && entry.has_port(Protocol::Tcp, entry.port);
             let probed_address = entry.select_address(address.as_ref(), None).filter(|_| is_probed);
             Some((name.clone(), ServiceTarget { entry: entry.clone(), address, dialer, probed_address }))
         };
@@ -204,21 +206,31 @@ impl Targets {
         let table = self.table.read();
         let ServiceTarget { entry, address, dialer, .. } =
             table.services.get(service).ok_or(Reason::ServiceNotConfigured)?;
+        let owner = Owner { is_open: true, is_connector: true, ..Owner::default() };
+        if let Some((name, record_type)) = destination.and_then(|it| Some((it.host().into(), it.record_type?))) {
+            let future = Box::pin(async move {
+                let response = RecordResponse::query(name, record_type).await?;
+                Ok(Attachment::new(ApplicationSocket::from_adapter(Box::new(response)), owner))
+            });
+            return Ok((future, AttemptAddresses::default()));
+        }
         let (address, dialer) = (entry.select_address(address.as_ref(), destination), dialer.clone());
         let address = address.ok_or(Reason::ServiceNotConfigured)?;
         if table.port_retry_times.get(service).is_some_and(|&retry_at| now < retry_at) {
             return Err(Reason::ServiceLimit);
         }
         let (stream_count, addresses) = (self.connector.count_open_streams(), AttemptAddresses::default());
+        if let Some(source_port) = destination.filter(|it| it.protocol == Protocol::Udp).map(|it| it.source_port) {
+            let open_flow =
+                async move { Ok(Attachment::new(dialer.open_flow(&address, source_port, stream_count).await?, owner)) };
+            return Ok((Box::pin(open_flow), addresses));
+        }
         let shared_addresses = addresses.clone();
         let future = Box::pin(async move {
             let purpose = Purpose::Stream(stream_count, &shared_addresses);
             let ServiceSocket { socket, address, error } = dialer.connect(&address, purpose).await?;
             let socket = ApplicationSocket::with_peer_address(socket, Some(address));
-            Ok(Attachment {
-                socket_error: error,
-                ..Attachment::new(socket, Owner { is_open: true, is_connector: true, ..Owner::default() })
-            })
+            Ok(Attachment { socket_error: error, ..Attachment::new(socket, owner) })
         });
         Ok((future, addresses))
     }
@@ -248,11 +260,11 @@ impl Targets {
             ConnectError::NoPort => {
                 self.table.write().port_retry_times.insert(service, now + PORT_RETRY_INTERVAL);
             }
-            ConnectError::Shortage(_) | ConnectError::NotAllowed(_) => {}
+            ConnectError::Shortage(_) | ConnectError::NotAllowed(_) | ConnectError::Lookup(_) => {}
         }
         match error {
             ConnectError::Service(error) if error.kind() == io::ErrorKind::TimedOut => Reason::Timeout,
-            ConnectError::Service(_) => Reason::ServiceDown,
+            ConnectError::Service(_) | ConnectError::Lookup(_) => Reason::ServiceDown,
             ConnectError::NotAllowed(_) => Reason::AddressNotAllowed,
             ConnectError::NoPort | ConnectError::Shortage(_) => Reason::ServiceLimit,
         }

@@ -66,7 +66,13 @@ pub fn list_search_names(name: &str) -> Vec<String> {
 
 /// Whether a name server says that `absolute_name` has no record for `family`. Without glibc 2.34, it is always true.
 pub fn is_denied_by_dns(absolute_name: &str, family: Family) -> bool {
-    system::is_denied_by_dns(absolute_name, family).unwrap_or(true)
+    let record_type = if family == Family::Ipv4 { 1 } else { 28 };
+    system::query_records(absolute_name, record_type).is_none_or(|result| result.is_ok_and(|it| it.is_empty()))
+}
+
+/// Returns the name server's response, or nothing if it says that there is no such record.
+pub fn query_records(absolute_name: &str, record_type: u16) -> io::Result<Vec<u8>> {
+    system::query_records(absolute_name, record_type).ok_or(io::Error::other("record queries need glibc 2.34"))?
 }
 
 fn format_absolute_name(name: &str) -> String {
@@ -75,9 +81,10 @@ fn format_absolute_name(name: &str) -> String {
 
 #[cfg(all(target_os = "linux", target_env = "gnu", target_endian = "little"))]
 mod glibc {
-    use std::ffi::{CStr, CString, c_char, c_int, c_uint, c_ulong, c_ushort, c_void};
-
-    use super::Family;
+    use std::{
+        ffi::{CStr, CString, c_char, c_int, c_uint, c_ulong, c_ushort, c_void},
+        io,
+    };
 
     /// `struct __res_state` of <resolv.h>.
     #[repr(C)]
@@ -123,19 +130,24 @@ mod glibc {
     }
 
     /// Returns `None` before glibc 2.34, where `res_query` has another name and library.
-    pub fn is_denied_by_dns(absolute_name: &str, family: Family) -> Option<bool> {
+    pub fn query_records(absolute_name: &str, record_type: u16) -> Option<io::Result<Vec<u8>>> {
         const CLASS_IN: c_int = 1;
         const HOST_NOT_FOUND: c_int = 1;
         const NO_DATA: c_int = 4;
-        let (name, mut response) = (CString::new(absolute_name).ok()?, [0; 4096]);
-        let record_type = if family == Family::Ipv4 { 1 } else { 28 };
+        let (name, mut response) = (CString::new(absolute_name).ok()?, vec![0; u16::MAX.into()]);
         // SAFETY: the symbol is null or has this type. `name` is a C string, `response` has the length that is passed
         // with it, and `h_errno` belongs to this thread.
         unsafe {
             let symbol = libc::dlsym(libc::RTLD_DEFAULT, c"res_query".as_ptr());
             let send_query = std::mem::transmute::<*mut c_void, Option<QueryFunction>>(symbol)?;
-            let size = send_query(name.as_ptr(), CLASS_IN, record_type, response.as_mut_ptr(), response.len() as c_int);
-            Some(size < 0 && matches!(*__h_errno_location(), HOST_NOT_FOUND | NO_DATA))
+            let size =
+                send_query(name.as_ptr(), CLASS_IN, record_type.into(), response.as_mut_ptr(), response.len() as c_int);
+            response.truncate(size.max(0) as usize);
+            response.shrink_to_fit();
+            Some(match *__h_errno_location() {
+                code if size >= 0 || matches!(code, HOST_NOT_FOUND | NO_DATA) => Ok(response),
+                code => Err(io::Error::other(format!("res_query failed with h_errno {code}"))),
+            })
         }
     }
 }
@@ -146,7 +158,7 @@ mod system {
         Default::default()
     }
 
-    pub fn is_denied_by_dns(_: &str, _: super::Family) -> Option<bool> {
+    pub fn query_records(_: &str, _: u16) -> Option<std::io::Result<Vec<u8>>> {
         None
     }
 }

@@ -149,12 +149,13 @@ impl ControlServer {
     }
 
     async fn answer_request(&self, method: &Method, uri: &Uri) -> Result<Response<Body>, Diagnosis> {
-        let (path, destination) = match uri.path().rsplit_once('/') {
-            Some((prefix @ (PING_PATH | DIAGNOSIS_PATH | FORWARD_PATH), name)) => match name.parse::<Destination>() {
+        let split_path = |prefix| Some((prefix, uri.path().strip_prefix(prefix)?.strip_prefix('/')?));
+        let (path, destination) = match [PING_PATH, DIAGNOSIS_PATH, FORWARD_PATH].into_iter().find_map(split_path) {
+            Some((prefix, name)) => match name.parse::<Destination>() {
                 Ok(destination) => (prefix, Some(destination)),
                 Err(_) => return Ok(create_status_response(StatusCode::BAD_REQUEST)),
             },
-            _ => (uri.path(), None),
+            None => (uri.path(), None),
         };
         let (gateway, client, forwards) = (&self.gateway, &self.gateway.client, &self.forwards);
         Ok(match (method, path, destination) {

@@ -7,6 +7,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
+use weir_directory::Protocol;
 use weir_transport::socket_table::SocketTable;
 
 use super::Owner;
@@ -25,7 +26,13 @@ impl OwnerFinder {
     }
 
     pub(super) fn find_owner(&self, local: SocketAddr, remote: SocketAddr) -> Owner {
-        let entry = match self.table.lock().find_socket(local, remote) {
+        self.find_protocol_owner(Protocol::Tcp, local, remote)
+    }
+
+    pub(super) fn find_protocol_owner(&self, protocol: Protocol, local: SocketAddr, remote: SocketAddr) -> Owner {
+        let find_entry =
+            if protocol == Protocol::Tcp { SocketTable::find_socket } else { SocketTable::find_udp_socket };
+        let entry = match find_entry(&mut self.table.lock(), local, remote) {
             Ok(Some(entry)) => entry,
             Ok(None) => return Owner::Unknown,
             Err(error) => {

@@ -8,9 +8,13 @@ mod linux;
 #[cfg_attr(target_os = "linux", allow(dead_code))]
 mod portable;
 
-use std::{io, net::Ipv4Addr};
+use std::{
+    io,
+    net::{Ipv4Addr, SocketAddr},
+};
 
 use tokio::net::{TcpListener, TcpStream};
+use weir_directory::Protocol;
 
 #[cfg(target_os = "linux")]
 use self::linux::OwnerFinder;
@@ -54,6 +58,27 @@ impl UserPolicy {
         self.watcher.as_ref().and_then(|watcher| log_failure(watcher.add_listener(listener)));
     }
 
+    /// Like [`Self::allows_peer`], for the open socket of an application from `local` to `remote`.
+    pub fn allows_socket(&self, protocol: Protocol, local: SocketAddr, remote: SocketAddr) -> bool {
+        check_owner(self.find_socket_owner(protocol, local, remote), Some(local))
+    }
+
+    /// Like [`Self::allows_socket`], without a log line.
+    pub fn is_socket_allowed(&self, protocol: Protocol, local: SocketAddr, remote: SocketAddr) -> bool {
+        self.find_socket_owner(protocol, local, remote) == Owner::Trusted
+    }
+
+    /// Only Linux names an owner fast enough to be asked for each datagram.
+    #[cfg_attr(not(target_os = "linux"), allow(unused_variables))]
+    fn find_socket_owner(&self, protocol: Protocol, local: SocketAddr, remote: SocketAddr) -> Owner {
+        match &self.finder {
+            _ if self.allows_everyone => Owner::Trusted,
+            #[cfg(target_os = "linux")]
+            Some(finder) => finder.find_protocol_owner(protocol, local, remote),
+            _ => Owner::Unknown,
+        }
+    }
+
     /// A refusal is logged.
     pub async fn allows_peer(&self, socket: &TcpStream) -> bool {
         if self.allows_everyone {
@@ -71,14 +96,17 @@ impl UserPolicy {
         };
         #[cfg(target_os = "linux")]
         let owner = self.watcher.as_ref().map_or(owner, |watcher| watcher.complete_owner(socket, owner));
-        // Any user can make an owner unknown, by resetting the connection before it is accepted.
-        let is_allowed = owner == Owner::Trusted;
-        if !is_allowed {
-            let peer_address = addresses.map(|(peer, _)| tracing::field::display(peer));
-            tracing::warn!(event = "other_user_refused", peer_address, is_owner_known = owner == Owner::Other);
-        }
-        is_allowed
+        check_owner(owner, addresses.map(|(peer, _)| peer))
     }
+}
+
+/// Any user can make an owner unknown, by resetting the connection before it is accepted.
+fn check_owner(owner: Owner, address: Option<SocketAddr>) -> bool {
+    if owner != Owner::Trusted {
+        let peer_address = address.map(tracing::field::display);
+        tracing::warn!(event = "other_user_refused", peer_address, is_owner_known = owner == Owner::Other);
+    }
+    owner == Owner::Trusted
 }
 
 fn log_failure<T>(result: io::Result<T>) -> Option<T> {

@@ -4,7 +4,7 @@ mod open_backoff;
 
 use std::time::Duration;
 
-use weir_directory::{Destination, Name};
+use weir_directory::{Destination, Name, Protocol};
 
 pub(super) use self::open_backoff::OpenBackoff;
 use super::{Client, credentials::is_outdated, failures::SITE_OFFLINE_TIMEOUT};
@@ -99,7 +99,7 @@ impl Client {
         let key =
             self.engine.create_stream(now, service, Phase::Unsent, &self.memory_account).ok_or(Reason::BufferLimit)?;
         self.engine.streams[key].destination =
-            destination.filter(|it| it.may_move() || it.port.is_some()).map(Box::new);
+            destination.filter(|it| it.may_move() || it.port.is_some() || it.protocol == Protocol::Udp).map(Box::new);
         let (target, attempts) = Default::default();
         self.requests.insert(
             key,

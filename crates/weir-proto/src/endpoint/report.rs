@@ -141,6 +141,11 @@ impl Engine {
         Some(self.create_report(now, key, kind, cause))
     }
 
+    /// Counts the bytes that have been written and that no link has pulled yet.
+    pub fn count_unsent_bytes(&self, key: StreamKey) -> usize {
+        self.streams.get(key).map_or(0, |stream| stream.send.unsent())
+    }
+
     /// Whether the far end has confirmed all that the application has written, and its FIN if it has sent one.
     pub fn is_stream_confirmed(&self, key: StreamKey) -> bool {
         self.streams.get(key).is_some_and(|stream| stream.send.is_confirmed())

@@ -24,6 +24,8 @@ pub struct ClientSettings {
     standby_circuits: bool,
     pacing: bool,
     bulk_connection: bool,
+    /// Whether the client uses the TUN device when its helper is installed.
+    pub tun: bool,
     #[serde(skip)]
     pub local: LocalConfig,
 }
@@ -38,6 +40,7 @@ impl Default for ClientSettings {
             standby_circuits: config.standby_circuits,
             pacing: config.tuning.pacing,
             bulk_connection: config.tuning.bulk_connection,
+            tun: true,
             local: LocalConfig::default(),
         }
     }

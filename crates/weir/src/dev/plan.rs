@@ -188,7 +188,7 @@ impl Plan {
         let (socks, http) = (self.ports.reserve_address()?, self.ports.reserve_address()?);
         let reserve_forward = |service: &Service| Ok((service.name.clone(), self.ports.reserve_address()?));
         let forwards: BTreeMap<_, _> = self.services.iter().map(reserve_forward).collect::<Result<_>>()?;
-        let settings = Table::try_from(json!({ "socks": socks, "http": http, "forwards": forwards }))?;
+        let settings = Table::try_from(json!({ "socks": socks, "http": http, "forwards": forwards, "tun": false }))?;
         self.clients.push(ClientAddresses { name: name.into(), socks, http, forwards, config: config.into() });
         Ok(settings)
     }

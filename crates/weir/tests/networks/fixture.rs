@@ -72,9 +72,14 @@ pub fn create_curl_command(client: &HostedNode) -> Command {
 
 /// Returns a command that opens `url` with the PAC file. `hotel.example` is the client's own host.
 pub fn create_chromium_command(client: &HostedNode, url: &str) -> Command {
+    create_plain_chromium_command(client, &format!("--proxy-pac-url=http://{HTTP_PROXY_ADDRESS}/proxy.pac {url}"))
+}
+
+/// Like [`create_chromium_command`], without a proxy.
+pub fn create_plain_chromium_command(client: &HostedNode, url: &str) -> Command {
     let arguments = format!(
         "--headless --disable-gpu --disable-quic --no-first-run --disable-background-networking --disable-sync \
-         --disable-component-update --user-data-dir=profile --proxy-pac-url=http://{HTTP_PROXY_ADDRESS}/proxy.pac {url}"
+         --disable-component-update --user-data-dir=profile {url}"
     );
     let mut chromium = client.create_host_command("chromium");
     chromium.args(arguments.split(' ')).arg(format!("--host-resolver-rules=MAP hotel.example {}", Ipv4Addr::LOCALHOST));

@@ -24,3 +24,4 @@ mod proxies;
 mod service_sockets;
 mod services;
 mod targets;
+mod tun;

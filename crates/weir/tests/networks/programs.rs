@@ -20,20 +20,20 @@ const PAYLOAD_SIZE: u64 = 16 << 20;
 const SLOW_RATE_MBIT: f64 = 2.0;
 const FAST_RATE_MBIT: f64 = 100.0;
 const BYTES_BEFORE_KILL: u64 = 256 << 10;
-const ENTRY_RELAY: usize = 0;
-const MIDDLE_RELAY: usize = 1;
-const LAST_RELAY: usize = 2;
+pub const ENTRY_RELAY: usize = 0;
+pub const MIDDLE_RELAY: usize = 1;
+pub const LAST_RELAY: usize = 2;
 
-struct Scenario {
-    client: HostedNode,
+pub struct Scenario {
+    pub client: HostedNode,
     link: DuplexLink,
     /// In the deployment's directory, which stands for the site's file system.
-    payload: PathBuf,
-    deployment: Deployment,
+    pub payload: PathBuf,
+    pub deployment: Deployment,
 }
 
 impl Scenario {
-    fn start() -> Self {
+    pub fn start() -> Self {
         let deployment = start_deployment(6);
         let mut client = deployment.create_client("laptop", AddressFamilies::Ipv4);
         client.add_settings("client.forwards = { files = '127.0.0.1:4450', camera = '127.0.0.1:8554' }");
@@ -51,7 +51,7 @@ impl Scenario {
 
     /// Kills a relay of the active path, waits until a stream has resumed, and restarts the relay.
     #[track_caller]
-    fn kill_relay(&mut self, hop_index: usize) {
+    pub fn kill_relay(&mut self, hop_index: usize) {
         let resumed_count = self.client.read_events("stream_resumed").len();
         // It is repeated only if the client moved to a faster path just before the kill.
         wait_until("a kill has interrupted a stream that then resumed", || {
@@ -66,7 +66,7 @@ impl Scenario {
     }
 
     #[track_caller]
-    fn interrupt_transfer(&mut self, hop_index: usize, command: &mut Command) -> Process {
+    pub fn interrupt_transfer(&mut self, hop_index: usize, command: &mut Command) -> Process {
         self.set_rate(SLOW_RATE_MBIT);
         self.deployment.lab.reset_statistics();
         let mut process = Process::spawn(command);
@@ -81,21 +81,21 @@ impl Scenario {
 
     /// Checks that `command` survives the kill and copies the payload to `copy_path`, which is then removed.
     #[track_caller]
-    fn assert_copy(&mut self, hop_index: usize, command: &mut Command, copy_path: &Path) {
+    pub fn assert_copy(&mut self, hop_index: usize, command: &mut Command, copy_path: &Path) {
         let status = self.interrupt_transfer(hop_index, command.stdout(Stdio::null())).wait_for_exit();
         assert!(status.success(), "{command:?}: {status}");
         assert_eq!(hash_file(copy_path), hash_file(&self.payload));
         fs::remove_file(copy_path).unwrap();
     }
 
-    fn create_command(&self, program: &str, arguments: &str) -> Command {
+    pub fn create_command(&self, program: &str, arguments: &str) -> Command {
         let mut command = self.client.create_host_command(program);
         command.args(arguments.split_whitespace());
         command
     }
 
     /// Writes `ssh_config` in the client's directory.
-    fn start_sshd(&self) -> Process {
+    pub fn start_sshd(&self) -> Process {
         let (site, directory) = (&self.deployment.connector, self.client.directory().display());
         for name in ["host_key", "user_key"] {
             read_output(self.create_command("ssh-keygen", &format!("-q -t ed25519 -f {name}")).args(["-N", ""]));

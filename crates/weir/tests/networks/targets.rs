@@ -70,7 +70,7 @@ fn answers_are_cached_for_a_second_and_outlast_a_dns_outage() {
 
 /// Answers each query with the response code and the address that `get_reply` gives for its name and for whether it
 /// asks for IPv4, or not at all. The TTL is 1 s.
-fn serve_dns(
+pub fn serve_dns(
     connector: &HostedNode,
     ip: &str,
     get_reply: impl Fn(&[u8], bool) -> Option<(u8, Vec<u8>)> + Send + Sync + 'static,

@@ -1,0 +1,95 @@
+//! A connector's UDP socket for one flow. It is connected, so only the host and port that were authorized can answer.
+
+use std::{
+    cell::RefCell,
+    io::{self, Read},
+    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
+    sync::Arc,
+    task::{Context, Poll},
+};
+
+use futures_util::{StreamExt, stream::BoxStream};
+use socket2::{Domain, SockRef, Socket, Type};
+use tokio::{io::Interest, net::UdpSocket, time::Instant};
+use weir_transport::local_socket;
+
+use super::{FlowAdapter, FlowEvent, FlowSocket, queue::SendQueue};
+use crate::{events::Addresses, pump::ApplicationSocket};
+
+/// Some servers trust a lower source port.
+const FIRST_USER_PORT: u16 = 1024;
+/// One flow's turn, after which others are served.
+const MAX_RECEIVE_COUNT: usize = 64;
+
+thread_local! {
+    static RECEIVE_BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; u16::MAX.into()]);
+}
+
+/// The socket gets `source_port` if that is free, as behind most NATs. RTSP and SIP name that port in their messages.
+/// `stream_count` is the number of streams that compete with links for descriptors.
+pub fn open_service_socket(
+    peer: SocketAddr,
+    source_port: Option<u16>,
+    stream_count: usize,
+) -> io::Result<ApplicationSocket> {
+    let socket = Socket::new(Domain::for_address(peer), Type::DGRAM, None)?;
+    if local_socket::is_descriptor_reserved((&socket).into(), stream_count) {
+        return Err(io::Error::new(io::ErrorKind::OutOfMemory, "the last descriptors are kept for links"));
+    }
+    // With the peer's own port, a socket on the peer's host would be connected to itself.
+    if let Some(port) = source_port.filter(|&port| port >= FIRST_USER_PORT && port != peer.port()) {
+        let any: IpAddr = if peer.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
+        let _ = socket.bind(&SocketAddr::new(any, port).into());
+    }
+    socket.connect(&peer.into())?;
+    socket.set_nonblocking(true)?;
+    let socket = UdpSocket::from_std(socket.into())?;
+    let addresses = Addresses { local: socket.local_addr()?, peer };
+    Ok(ApplicationSocket::Adapter(Box::new(FlowAdapter::new(ServiceSocket::new(socket))), Some(addresses)))
+}
+
+struct ServiceSocket {
+    socket: Arc<UdpSocket>,
+    /// Encoded events. Unlike `poll_recv`, it also wakes for an ICMP error.
+    frames: BoxStream<'static, Option<Vec<u8>>>,
+}
+
+impl ServiceSocket {
+    fn new(socket: UdpSocket) -> Self {
+        let socket = Arc::new(socket);
+        let frames = futures_util::stream::unfold(socket.clone(), async |socket| {
+            let receive_frame = || {
+                RECEIVE_BUFFER.with_borrow_mut(|buffer| {
+                    let size = (&*SockRef::from(&*socket)).read(buffer)?;
+                    Ok(FlowEvent::Datagram(&buffer[..size]).encode())
+                })
+            };
+            let result = socket.async_io(Interest::READABLE | Interest::ERROR, receive_frame).await;
+            Some((result.unwrap_or_else(encode_error), socket))
+        });
+        Self { socket, frames: frames.boxed() }
+    }
+}
+
+fn encode_error(error: io::Error) -> Option<Vec<u8>> {
+    let is_unreachable = matches!(error.kind(), io::ErrorKind::ConnectionRefused | io::ErrorKind::HostUnreachable);
+    FlowEvent::Unreachable.encode().filter(|_| is_unreachable)
+}
+
+impl FlowSocket for ServiceSocket {
+    fn deliver_event(&mut self, event: FlowEvent<'_>, queue: &mut SendQueue) {
+        if let FlowEvent::Datagram(data) = event
+            && let Some(frame) = SockRef::from(&*self.socket).send(data).err().and_then(encode_error)
+        {
+            queue.push_frame(Instant::now(), frame);
+        }
+    }
+
+    fn receive_events(&mut self, context: &mut Context<'_>, queue: &mut SendQueue) {
+        for _ in 0..MAX_RECEIVE_COUNT {
+            let Poll::Ready(Some(frame)) = self.frames.poll_next_unpin(context) else { return };
+            frame.into_iter().for_each(|frame| queue.push_frame(Instant::now(), frame));
+        }
+        context.waker().wake_by_ref();
+    }
+}

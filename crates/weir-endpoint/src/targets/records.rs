@@ -1,0 +1,63 @@
+//! Answers a client's query for DNS records with the response of the site's name server.
+
+use std::{
+    io::{self, Cursor, Read},
+    task::{Context, Poll},
+};
+
+use parking_lot::Mutex;
+use tokio::{net::TcpStream, sync::Semaphore};
+use weir_directory::RecordType;
+
+use super::{ConnectError, system_resolver};
+use crate::SocketAdapter;
+
+/// Each query blocks a thread, also after its stream has ended.
+static QUERY_PERMITS: Semaphore = Semaphore::const_new(64);
+
+/// The service's side of a stream that carries one DNS response, or nothing if there is no such record.
+pub struct RecordResponse(Mutex<Cursor<Vec<u8>>>);
+
+impl RecordResponse {
+    pub async fn query(name: String, record_type: RecordType) -> Result<Self, ConnectError> {
+        let permit = QUERY_PERMITS.acquire().await;
+        let (sender, receiver) = tokio::sync::oneshot::channel();
+        let send_query = move || {
+            let _permit = permit;
+            let _ = sender.send(system_resolver::query_records(&format!("{name}."), record_type as u16));
+        };
+        std::thread::Builder::new().name("lookup".into()).spawn(send_query).map_err(ConnectError::Shortage)?;
+        let response = receiver.await.map_err(io::Error::other).flatten().map_err(ConnectError::Lookup)?;
+        Ok(Self(Mutex::new(Cursor::new(response))))
+    }
+}
+
+impl SocketAdapter for RecordResponse {
+    fn visit_socket(&self, _: &mut dyn FnMut(&TcpStream)) {}
+
+    fn start_transfer(&self, _: &Context<'_>, _: u64, _: bool) {}
+
+    fn poll_read(&self, _: &mut Context<'_>, buffer: &mut [u8]) -> Poll<io::Result<usize>> {
+        Poll::Ready(self.0.lock().read(buffer))
+    }
+
+    fn poll_write(&self, _: &mut Context<'_>, _: &[u8]) -> Poll<io::Result<usize>> {
+        Poll::Ready(Err(io::ErrorKind::ConnectionReset.into()))
+    }
+
+    fn send_fin(&self) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn count_unconfirmed(&self) -> io::Result<u64> {
+        Ok(0)
+    }
+
+    fn is_awaiting_output(&self) -> bool {
+        false
+    }
+
+    fn check_connection(&self) -> io::Result<bool> {
+        Ok(true)
+    }
+}

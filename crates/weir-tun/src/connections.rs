@@ -1,0 +1,59 @@
+//! Opens a stream for each connection of an application.
+
+use std::{io, net::SocketAddr, sync::Arc, time::Duration};
+
+use socket2::{Domain, Socket, Type};
+use tokio::{net::TcpStream, time::timeout};
+use weir_transport::{local_socket, platform};
+
+use crate::{session::Session, splicer::Attempt};
+
+/// The splicer answers a mirror's SYN at once, unless a firewall or a full queue drops it.
+const MIRROR_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub async fn serve_attempt(session: Arc<Session>, attempt: Attempt) {
+    match open_stream(&session, attempt).await {
+        Ok(_) => session.splicer.lock().accept_attempt(attempt),
+        // The mirror of an earlier connection with these addresses is still open, or the SYN was a late duplicate.
+        Err(error) if error.kind() == io::ErrorKind::AddrNotAvailable => session.splicer.lock().forget_attempt(attempt),
+        Err(error) => {
+            tracing::debug!(event = "tun_connection_refused", address = %attempt.key.remote, %error);
+            session.splicer.lock().refuse_attempt(attempt);
+        }
+    }
+}
+
+async fn open_stream(session: &Session, attempt: Attempt) -> io::Result<weir_endpoint::Attached> {
+    if !session.gateway.allows_socket(attempt.key.local, attempt.key.remote) {
+        return Err(io::Error::other("the socket belongs to another user"));
+    }
+    let destination =
+        session.find_destination(attempt.key.remote).ok_or(io::Error::other("no name has the address"))?;
+    let service = session.gateway.client().resolve_stream_service(&destination).await.map_err(io::Error::other)?;
+    let socket = {
+        // While this lock is held, the splicer cannot see the SYN.
+        let mut splicer = session.splicer.lock();
+        start_connect(attempt.mirror, attempt.key.remote).inspect(|_| splicer.announce_mirror(attempt))?
+    };
+    timeout(MIRROR_TIMEOUT, socket.writable()).await??;
+    socket.take_error()?.map_or(Ok(()), Err)?;
+    session.gateway.attach_socket(service, destination, socket).await.map_err(|error| io::Error::other(error.reason))
+}
+
+fn start_connect(mirror: SocketAddr, remote: SocketAddr) -> io::Result<TcpStream> {
+    let socket = Socket::new(Domain::for_address(remote), Type::STREAM.nonblocking(), None)?;
+    if local_socket::is_descriptor_reserved((&socket).into(), usize::MAX) {
+        return Err(io::Error::other("the last descriptors are kept for links"));
+    }
+    local_socket::configure_socket((&socket).into())?;
+    // Only a probe tells an application's close from a half-close.
+    local_socket::enable_keepalive((&socket).into())?;
+    let _ = platform::disable_kernel_pacing((&socket).into());
+    // Applications use one port for connections to different destinations.
+    socket.set_reuse_address(true)?;
+    socket.bind(&mirror.into())?;
+    match socket.connect(&remote.into()) {
+        Err(error) if !local_socket::is_connect_pending(&error) => Err(error),
+        _ => TcpStream::from_std(socket.into()),
+    }
+}

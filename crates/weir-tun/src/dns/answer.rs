@@ -1,0 +1,89 @@
+//! Decides the reply to a query.
+
+use std::{io, time::Duration};
+
+use simple_dns::{RCODE, TYPE};
+use tokio::{io::AsyncReadExt, time::timeout};
+use weir_directory::{DOMAIN_SUFFIX, Destination, HostPattern, RecordType};
+
+use super::message::Query;
+use crate::session::Session;
+
+/// A stub resolver gives up after 5 s and asks again, which an unknown name should not need.
+const FETCH_TIMEOUT: Duration = Duration::from_secs(3);
+const SITE_TIMEOUT: Duration = Duration::from_secs(20);
+/// Any web page can make up names below a wildcard. From this use of the pool on, a new one must exist at its site.
+const MAX_UNCHECKED_PERCENT: usize = 25;
+
+/// Returns `None` if the name is not the network's.
+pub async fn answer_query(session: &Session, query: &Query<'_>) -> Option<Vec<u8>> {
+    let (client, name) = (session.gateway.client(), query.name.as_str());
+    if let Some(address) = query.get_reverse_address().filter(|address| session.pool.subnet().contains(address)) {
+        return Some(match session.address_book.lock().get_name(address) {
+            Some(name) if query.record_type == Some(TYPE::PTR) => query.reply_with_name(name),
+            Some(_) => query.reply_without_records(RCODE::NoError),
+            None => query.reply_without_records(RCODE::NameError),
+        });
+    }
+    let record_type = match query.record_type {
+        Some(TYPE::SRV) => Some(RecordType::Srv),
+        Some(TYPE::TXT) => Some(RecordType::Txt),
+        _ => None,
+    };
+    if let Some(service) = name.strip_suffix(DOMAIN_SUFFIX) {
+        let has_service = || client.get_directory().contents().services.get(service).is_some();
+        if !has_service() {
+            let _ = timeout(FETCH_TIMEOUT, client.fetch_directory()).await;
+        }
+        if !has_service() {
+            return Some(query.reply_without_records(RCODE::NameError));
+        }
+    } else {
+        let directory = client.get_directory();
+        let is_listed = match record_type {
+            Some(_) => directory.match_record_name(name).next().is_some(),
+            None => directory.match_host(name).next().is_some(),
+        };
+        if !is_listed || name.parse::<std::net::IpAddr>().is_ok() || session.infrastructure_hosts.lock().contains(name)
+        {
+            return None;
+        }
+    }
+    let result = match record_type {
+        Some(record_type) => query_site(session, name, record_type).await.map(|it| query.reply_with_records(&it)),
+        None if query.record_type == Some(TYPE::A) => answer_address(session, query).await,
+        None => Ok(query.reply_without_records(RCODE::NoError)),
+    };
+    Some(result.unwrap_or_else(|error| {
+        tracing::warn!(event = "tun_lookup_failed", name, %error);
+        query.reply_without_records(RCODE::ServerFailure)
+    }))
+}
+
+async fn answer_address(session: &Session, query: &Query<'_>) -> io::Result<Vec<u8>> {
+    let name = &query.name;
+    let Ok(destination) = Destination::new(name, None) else { return Ok(query.reply_without_records(RCODE::NoError)) };
+    let needs_check = {
+        let book = session.address_book.lock();
+        let is_listed = || session.gateway.client().get_directory().has_pattern(&HostPattern::Name(name.clone()));
+        book.get_used_percent() >= MAX_UNCHECKED_PERCENT
+            && book.get_address(name).is_none()
+            && destination.may_move()
+            && !is_listed()
+    };
+    if needs_check && query_site(session, name, RecordType::A).await?.is_empty() {
+        return Ok(query.reply_without_records(RCODE::NameError));
+    }
+    Ok(query.reply_with_address(session.address_book.lock().allocate_address(name)?))
+}
+
+/// Returns the response of the site's DNS, or nothing if it has no such record or the user may use no such service.
+async fn query_site(session: &Session, name: &str, record_type: RecordType) -> io::Result<Vec<u8>> {
+    let (client, mut response) = (session.gateway.client(), Vec::new());
+    let query = client.get_directory().create_record_query(name, record_type, &client.get_groups());
+    if let Some((service, destination)) = query {
+        let mut stream = client.open_destination(service, Some(destination), 0);
+        timeout(SITE_TIMEOUT, (&mut stream).take(u16::MAX.into()).read_to_end(&mut response)).await??;
+    }
+    Ok(response)
+}

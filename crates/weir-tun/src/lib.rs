@@ -1,0 +1,37 @@
+//! A TUN device with split DNS, through which any program reaches a service by its real name or address.
+//!
+//! A small privileged [helper](serve_helper) creates the device and the DNS sockets, hands them to the client, and keeps
+//! the routes and the resolver's settings current. The [client's side](Tun) answers DNS with synthetic addresses, and
+//! splices each TCP connection to a kernel socket of its own, so every promise of the other interfaces holds unchanged.
+#![cfg(target_os = "linux")]
+
+mod address_book;
+mod capture;
+mod connections;
+mod device;
+mod dns;
+mod handshake;
+mod helper;
+mod metrics;
+mod packet;
+mod pool;
+mod protocol;
+mod session;
+mod splicer;
+
+pub use helper::{HelperOptions, restore_resolver, serve_helper};
+pub use pool::Pool;
+pub use protocol::is_helper_running;
+pub use session::Tun;
+
+/// The code that reads the bytes of applications, for the fuzz targets.
+#[doc(hidden)]
+pub mod parsers {
+    pub use etherparse::TcpHeader;
+
+    pub use crate::{
+        dns::message::Query,
+        packet::{Packet, Payload, build_datagram, build_segment},
+        splicer::{Event, Splicer},
+    };
+}

@@ -1,0 +1,130 @@
+//! What the helper and the client tell each other: the descriptors, and then lines of JSON.
+
+use std::{
+    collections::BTreeSet,
+    io::{self, IoSlice, IoSliceMut},
+    mem::MaybeUninit,
+    net::{IpAddr, SocketAddr},
+    os::{
+        fd::{BorrowedFd, OwnedFd},
+        linux::net::SocketAddrExt,
+        unix::net,
+    },
+};
+
+use futures_util::{Stream, stream};
+use ipnet::IpNet;
+use rustix::net::{
+    RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer, SendAncillaryMessage, SendFlags,
+};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tokio::{
+    io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader, Interest},
+    net::{UnixListener, UnixStream},
+};
+
+use crate::Pool;
+
+/// An abstract name belongs to the network namespace, as the device does, and leaves no file behind.
+const SOCKET_NAME: &str = "weir-tun";
+/// The device, and two addresses with a UDP and a TCP socket each.
+const MAX_DESCRIPTOR_COUNT: usize = 5;
+const MAX_MESSAGE_SIZE: u64 = 4 << 20;
+/// systemd-resolved accepts no more for one link.
+pub const MAX_DOMAIN_COUNT: usize = 256;
+
+/// From the client: what it serves.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Capture {
+    /// The resolver sends these names and those below them to the client.
+    pub domains: BTreeSet<String>,
+    pub subnets: BTreeSet<IpNet>,
+    /// The addresses that the client itself dials.
+    pub excluded_addresses: BTreeSet<IpAddr>,
+}
+
+/// From the helper: at the start, and after each change.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NetworkState {
+    pub pool: Pool,
+    /// The name servers of the computer, for the names that are not the network's.
+    pub resolvers: Vec<SocketAddr>,
+    /// Other links' routes. A change may mean that the computer has moved.
+    pub routes: BTreeSet<(IpNet, Option<IpAddr>)>,
+    /// The routes and the resolver follow a `Capture`.
+    pub is_configured: bool,
+}
+
+fn get_socket_address() -> net::SocketAddr {
+    net::SocketAddr::from_abstract_name(SOCKET_NAME).expect("SOCKET_NAME is short")
+}
+
+pub fn bind_helper_socket() -> io::Result<UnixListener> {
+    let listener = net::UnixListener::bind_addr(&get_socket_address())?;
+    listener.set_nonblocking(true)?;
+    UnixListener::from_std(listener)
+}
+
+/// Any user can bind the name, so the peer must be root.
+pub async fn connect_to_helper() -> io::Result<UnixStream> {
+    let socket = UnixStream::connect(format!("\0{SOCKET_NAME}")).await?;
+    match socket.peer_cred()?.uid() {
+        0 => Ok(socket),
+        user_id => Err(io::Error::other(format!("the helper's socket belongs to the user {user_id}, not to root"))),
+    }
+}
+
+pub async fn is_helper_running() -> bool {
+    connect_to_helper().await.is_ok()
+}
+
+pub async fn send_descriptors(socket: &UnixStream, descriptors: &[BorrowedFd<'_>]) -> io::Result<()> {
+    let send = || {
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(MAX_DESCRIPTOR_COUNT))];
+        let mut control = SendAncillaryBuffer::new(&mut space);
+        control.push(SendAncillaryMessage::ScmRights(descriptors));
+        Ok(rustix::net::sendmsg(socket, &[IoSlice::new(&[0])], &mut control, SendFlags::NOSIGNAL)?)
+    };
+    socket.async_io(Interest::WRITABLE, send).await.map(drop)
+}
+
+/// Sends the first byte without descriptors, and then `cause`. The client logs it, once for all its attempts.
+pub fn send_refusal(socket: UnixStream, cause: &str) {
+    let _ = rustix::net::send(socket, format!("\0{cause}").as_bytes(), SendFlags::NOSIGNAL);
+}
+
+/// Returns the device and the DNS sockets.
+pub async fn receive_descriptors(socket: &mut UnixStream) -> io::Result<(OwnedFd, Vec<OwnedFd>)> {
+    let receive = || {
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(MAX_DESCRIPTOR_COUNT))];
+        let mut control = RecvAncillaryBuffer::new(&mut space);
+        rustix::net::recvmsg(&*socket, &mut [IoSliceMut::new(&mut [0])], &mut control, RecvFlags::CMSG_CLOEXEC)?;
+        let lists = control.drain().filter_map(|message| match message {
+            RecvAncillaryMessage::ScmRights(descriptors) => Some(descriptors),
+            _ => None,
+        });
+        Ok(lists.flatten().collect())
+    };
+    let mut descriptors: Vec<_> = socket.async_io(Interest::READABLE, receive).await?;
+    if descriptors.is_empty() {
+        let mut cause = String::new();
+        socket.take(MAX_MESSAGE_SIZE).read_to_string(&mut cause).await?;
+        return Err(io::Error::other(format!("the helper has refused this client: {cause}")));
+    }
+    Ok((descriptors.remove(0), descriptors))
+}
+
+pub async fn send_message(writer: &mut (impl AsyncWrite + Unpin), message: &impl Serialize) -> io::Result<()> {
+    writer.write_all(&[serde_json::to_vec(message)?, vec![b'\n']].concat()).await
+}
+
+/// It ends when the peer closes the socket. Unlike a read, its `next` can be cancelled.
+pub fn receive_messages<T: DeserializeOwned>(reader: impl AsyncRead + Unpin) -> impl Stream<Item = io::Result<T>> {
+    stream::try_unfold(BufReader::new(reader), |mut reader| async move {
+        let mut line = String::new();
+        match (&mut reader).take(MAX_MESSAGE_SIZE).read_line(&mut line).await? {
+            0 => Ok(None),
+            _ => Ok(Some((serde_json::from_str(&line)?, reader))),
+        }
+    })
+}

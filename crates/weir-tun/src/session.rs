@@ -1,0 +1,216 @@
+//! The client's side: gets the device from the helper, and serves it until either ends.
+
+use std::{
+    collections::BTreeSet,
+    io,
+    net::{IpAddr, SocketAddr},
+    pin::pin,
+    sync::Arc,
+    time::Duration,
+};
+
+use futures_util::{StreamExt, TryStreamExt};
+use parking_lot::Mutex;
+use prometheus_client::registry::Registry;
+use tokio::{io::AsyncWrite, net::UnixStream, sync::watch, task::JoinSet, time::sleep};
+use weir_directory::{Destination, StateDirectory};
+use weir_endpoint::{BackgroundRuntime, FlowEvent};
+use weir_local::{DeviceGateway, FlowKey, FlowTable};
+
+use crate::{
+    Pool,
+    address_book::AddressBook,
+    capture::{exclude_hosts, list_infrastructure_hosts, select_patterns},
+    connections::serve_attempt,
+    device::{Device, DeviceSplicer},
+    dns,
+    metrics::Metrics,
+    packet::{MAX_PACKET_SIZE, build_datagram, build_port_unreachable},
+    pool::Side,
+    protocol::{self, Capture, NetworkState},
+    splicer::Event,
+};
+
+const ADDRESS_FILE: &str = "tun-addresses";
+/// How often a client without a helper looks for one.
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// The routes wait this long for the addresses of the relays and the proxy, which may be within a subnet.
+const LOOKUP_TIMEOUT: Duration = Duration::from_secs(3);
+/// Those addresses are looked up again this often, and after each change of the network.
+const LOOKUP_INTERVAL: Duration = Duration::from_secs(300);
+
+/// Uses the TUN device whenever a helper offers it. Its thread ends when this is dropped.
+pub struct Tun {
+    metrics: Metrics,
+    _runtime: BackgroundRuntime,
+}
+
+impl Tun {
+    pub fn start(gateway: DeviceGateway, state_directory: StateDirectory) -> io::Result<Self> {
+        let (runtime, metrics) = (BackgroundRuntime::start("tun")?, Metrics::default());
+        runtime.handle().spawn(follow_helper(gateway, state_directory, metrics.clone()));
+        Ok(Self { metrics, _runtime: runtime })
+    }
+
+    pub fn add_metrics(&self, registry: &mut Registry) {
+        self.metrics.register(registry);
+    }
+}
+
+async fn follow_helper(gateway: DeviceGateway, state_directory: StateDirectory, metrics: Metrics) {
+    let mut previous_error = None;
+    loop {
+        let result = match protocol::connect_to_helper().await {
+            Ok(socket) => run_session(socket, &gateway, &state_directory, &metrics).await,
+            Err(error) if error.kind() == io::ErrorKind::ConnectionRefused => Ok(()),
+            Err(error) => Err(error),
+        };
+        if metrics.is_active.set(0) == 1 {
+            tracing::info!(event = "tun_stopped");
+        }
+        let error = result.err().map(|error| error.to_string());
+        error.iter().filter(|_| error != previous_error).for_each(|error| tracing::warn!(event = "tun_failed", error));
+        previous_error = error;
+        sleep(RETRY_INTERVAL).await;
+    }
+}
+
+/// What the tasks of one device share.
+pub(crate) struct Session {
+    pub gateway: DeviceGateway,
+    pub metrics: Metrics,
+    pub pool: Pool,
+    pub device: Device,
+    pub splicer: Mutex<DeviceSplicer>,
+    pub address_book: Mutex<AddressBook>,
+    pub network: watch::Sender<NetworkState>,
+    /// Their names are never captured.
+    pub infrastructure_hosts: Mutex<BTreeSet<String>>,
+}
+
+async fn run_session(
+    mut socket: UnixStream,
+    gateway: &DeviceGateway,
+    state_directory: &StateDirectory,
+    metrics: &Metrics,
+) -> io::Result<()> {
+    let (device, dns_sockets) = protocol::receive_descriptors(&mut socket).await?;
+    let device = Device::new(device)?;
+    let (reader, mut writer) = socket.split();
+    let mut states = pin!(protocol::receive_messages::<NetworkState>(reader));
+    let state = states.next().await.ok_or(io::ErrorKind::UnexpectedEof)??;
+    let session = Arc::new(Session {
+        gateway: gateway.clone(),
+        metrics: metrics.clone(),
+        pool: state.pool,
+        splicer: Mutex::new(device.create_splicer(state.pool)),
+        device,
+        address_book: Mutex::new(AddressBook::load(state.pool, state_directory.path().join(ADDRESS_FILE))?),
+        network: watch::Sender::new(state),
+        infrastructure_hosts: Mutex::default(),
+    });
+    let (mut dns_servers, mut tasks) = (JoinSet::new(), JoinSet::new());
+    dns_sockets
+        .into_iter()
+        .try_for_each(|descriptor| dns::start_server(&mut dns_servers, &session, descriptor.into()))?;
+    let follow_network = states.try_for_each(async |state| {
+        if state.is_configured && metrics.is_active.set(1) == 0 {
+            tracing::info!(event = "tun_started", pool = %state.pool);
+        }
+        session.network.send_replace(state);
+        Ok(())
+    });
+    let controllers = state_directory.load_identity().ok().flatten().map(|it| it.controllers).unwrap_or_default();
+    let result = tokio::select! {
+        result = follow_network => result,
+        result = session.send_captures(&mut writer, &controllers) => result,
+        error = session.serve_packets(&mut tasks) => Err(error),
+    };
+    dns_servers.shutdown().await;
+    // Without the device, neither socket of a connection would learn that it has ended.
+    let pool = session.pool;
+    gateway
+        .client()
+        .reset_sockets(move |local| matches!(pool.find_side(local.ip()), Some(Side::Mirror | Side::PrivilegedMirror)));
+    session.device.drain_packets(&session.splicer).await;
+    result
+}
+
+impl Session {
+    /// Returns only if the device fails.
+    async fn serve_packets(self: &Arc<Self>, tasks: &mut JoinSet<()>) -> io::Error {
+        let (mut flows, mut buffer) = (self.gateway.create_flow_table(), vec![0; MAX_PACKET_SIZE]);
+        loop {
+            let size = tokio::select! {
+                biased;
+                never = flows.remove_unused_flows() => match never {},
+                result = self.device.receive_packet(&mut buffer) => match result {
+                    Ok(size) => size,
+                    Err(error) => return error,
+                },
+            };
+            let event = self.splicer.lock().handle_packet(&mut buffer[..size]);
+            match event {
+                Some(Event::Connect(attempt)) => {
+                    while tasks.try_join_next().is_some() {}
+                    tasks.spawn(serve_attempt(self.clone(), attempt));
+                }
+                Some(Event::Datagram(key, data)) => self.send_datagram(&mut flows, key, data),
+                Some(Event::Dropped(cause)) => self.metrics.record_drop(cause),
+                None => {}
+            }
+        }
+    }
+
+    fn send_datagram(&self, flows: &mut FlowTable, key @ FlowKey { local, remote }: FlowKey, data: &[u8]) {
+        let create_route = || {
+            // A flow must not keep the device after its session.
+            let device = self.device.downgrade();
+            let handle_event = move |event: FlowEvent<'_>| {
+                let packet = match event {
+                    FlowEvent::Datagram(data) => build_datagram(remote, local, data),
+                    FlowEvent::Unreachable => Some(build_port_unreachable(local, remote)),
+                };
+                device().zip(packet).iter().for_each(|(device, packet)| device.send_packet(packet));
+            };
+            Some((self.find_destination(remote)?, handle_event))
+        };
+        if !flows.send_datagram((key, ()), data, create_route) {
+            self.device.send_packet(&build_port_unreachable(local, remote));
+        }
+    }
+
+    /// Returns the name or address that an application means by `remote`.
+    pub fn find_destination(&self, remote: SocketAddr) -> Option<Destination> {
+        let port = Some(remote.port()).filter(|&port| port != 0)?;
+        match remote.ip() {
+            IpAddr::V4(address) if self.pool.subnet().contains(&address) => {
+                Destination::new(self.address_book.lock().get_name(address)?, Some(port)).ok()
+            }
+            address => Some(Destination::from_address(address, Some(port))),
+        }
+    }
+
+    /// Tells the helper what to capture, whenever that changes. `controllers` are those of the enrollment.
+    async fn send_captures(&self, writer: &mut (impl AsyncWrite + Unpin), controllers: &[String]) -> io::Result<()> {
+        let (mut client, mut network) = (self.gateway.client().clone(), self.network.subscribe());
+        let (mut capture, mut sent_capture, mut is_lookup_due) = (Capture::default(), None, true);
+        loop {
+            select_patterns(&mut capture, &client.get_directory(), &client.get_groups(), self.pool);
+            let hosts = list_infrastructure_hosts(&client, controllers);
+            is_lookup_due |= std::mem::replace(&mut *self.infrastructure_hosts.lock(), hosts.clone()) != hosts;
+            if !capture.subnets.is_empty() && is_lookup_due {
+                is_lookup_due = !exclude_hosts(&mut capture, hosts, LOOKUP_TIMEOUT).await;
+            }
+            if sent_capture.replace(capture.clone()).as_ref() != Some(&capture) {
+                protocol::send_message(writer, &capture).await?;
+            }
+            let is_incomplete = is_lookup_due && !capture.subnets.is_empty();
+            tokio::select! {
+                () = client.wait_for_change() => {}
+                _ = network.changed() => is_lookup_due = true,
+                () = sleep(if is_incomplete { LOOKUP_TIMEOUT * 5 } else { LOOKUP_INTERVAL }) => is_lookup_due = true,
+            }
+        }
+    }
+}

@@ -1,0 +1,220 @@
+//! TCP through the device.
+
+use std::{
+    io::{ErrorKind, Read, Write},
+    net::Shutdown,
+    os::unix::process::CommandExt,
+    thread,
+};
+
+use rustix::net::{AddressFamily, SocketType};
+
+use super::*;
+
+const OTHER_USER_ID: u32 = 65_534;
+
+#[test]
+fn names_and_addresses_carry_data_half_closes_and_resets() {
+    require_lab!();
+    let (deployment, client) = start_site();
+    let (_helper, listener) = (start_helper(&client), listen_on_all_addresses(&deployment.connector.host, 80));
+    let payload = fs::read(create_payload(deployment.directory(), 4 << 20)).unwrap();
+    for (host, expected) in [
+        ("app.corp.example", "10.20.0.1"),
+        ("App.weir", "10.20.0.1"),
+        ("a.plant.example", "10.20.0.2"),
+        ("b.plant.example", "fd20::1"),
+        ("10.20.0.2", "10.20.0.2"),
+        ("fd20::1", "fd20::1"),
+    ] {
+        let (application, service) = open_connection(&client, host, &listener);
+        assert_eq!(service.local_addr().unwrap().ip().to_canonical().to_string(), expected);
+        for (mut sender, mut receiver) in [(&application, &service), (&service, &application)] {
+            let mut received = Vec::new();
+            thread::scope(|scope| {
+                scope.spawn(|| sender.write_all(&payload).and_then(|()| sender.shutdown(Shutdown::Write)).unwrap());
+                receiver.read_to_end(&mut received).unwrap();
+            });
+            assert!(received == payload, "{host}");
+        }
+        for is_service_first in [false, true] {
+            let mut ends = <[_; 2]>::from(open_connection(&client, host, &listener));
+            ends.rotate_left(is_service_first.into());
+            let [sender, mut receiver] = ends;
+            weir_transport::platform::disconnect_socket((&sender).into()).unwrap();
+            assert_reset(&mut receiver);
+        }
+    }
+}
+
+#[test]
+fn handshake_completes_only_once_the_service_has_accepted() {
+    require_lab!();
+    let (deployment, client) = start_site();
+    let (_helper, site) = (start_helper(&client), &deployment.connector.host);
+    for (host, port) in
+        [("app.corp.example", 80), ("app.corp.example", 82), ("absent.plant.example", 80), ("198.19.0.7", 80)]
+    {
+        assert_eq!(connect_to_host(&client, host, port).unwrap_err().kind(), ErrorKind::ConnectionRefused, "{host}");
+    }
+    let listener = listen_on_all_addresses(site, 80);
+    site.run_nftables("insert rule inet lab_firewall input tcp dport 80 counter drop").unwrap();
+    thread::scope(|scope| {
+        let connect = scope.spawn(|| connect_to_host(&client, "app.corp.example", 80).unwrap());
+        wait_until("the connector has repeated its SYN", || {
+            let rules = read_output(site.command("nft").args(["list", "ruleset"]));
+            !rules.contains("packets 0 ") && !rules.contains("packets 1 ")
+        });
+        assert!(!connect.is_finished());
+        site.set_firewall(weir_lab::Firewall::Open).unwrap();
+        listener.accept().unwrap().0.write_all(b"greeting").unwrap();
+        assert_eq!(io::read_to_string(connect.join().unwrap()).unwrap(), "greeting");
+    });
+}
+
+/// The service closes first, so that the client's own socket of each connection stays in TIME-WAIT.
+#[test]
+fn source_port_may_be_privileged_and_reused_at_once() {
+    require_lab!();
+    let (deployment, client) = start_site();
+    let (_helper, listener) = (start_helper(&client), listen_on_all_addresses(&deployment.connector.host, 80));
+    let address = resolve_address(&client, "app.corp.example", 80);
+    thread::spawn(move || listener.incoming().flatten().for_each(|mut stream| drop(stream.write_all(b"reply"))));
+    for port in [700, 1724, 40_000].repeat(5) {
+        let connect = || {
+            let socket = rustix::net::socket(AddressFamily::INET, SocketType::STREAM, None).unwrap();
+            rustix::net::sockopt::set_socket_reuseaddr(&socket, true).unwrap();
+            rustix::net::bind(&socket, &SocketAddr::from(([0; 4], port))).unwrap();
+            match rustix::net::connect(&socket, &address) {
+                // The previous socket has not closed yet.
+                Err(rustix::io::Errno::ADDRNOTAVAIL) => None,
+                result => Some(result.map(|()| TcpStream::from(socket)).unwrap()),
+            }
+        };
+        let stream = client.host.run(|| wait_for_value("the port is free", connect));
+        assert_eq!(io::read_to_string(stream).unwrap(), "reply");
+    }
+}
+
+#[test]
+fn end_of_the_client_or_the_helper_resets_connections_and_frees_routes_and_dns() {
+    require_lab!();
+    let (deployment, mut client) = start_site();
+    let listener = listen_on_all_addresses(&deployment.connector.host, 80);
+    start_hotel_dns(&client);
+    let read_resolv_conf = |client: &HostedNode| client.host.run(|| fs::read_to_string("/etc/resolv.conf").unwrap());
+    let original = read_resolv_conf(&client);
+    for (is_helper, signal) in
+        [(false, Signal::KILL), (true, Signal::KILL), (true, Signal::TERM), (false, Signal::TERM)]
+    {
+        let mut helper = start_helper(&client);
+        let mut connections = ["app.corp.example", "fd20::1"].map(|host| open_connection(&client, host, &listener));
+        if is_helper {
+            helper.send_signal(signal)
+        } else {
+            client.send_signal(signal)
+        }
+        connections.iter_mut().for_each(|(application, _)| assert_reset(application));
+        wait_until("the device has gone", || !is_captured(&client, "10.20.0.1"));
+        for name in ["hotel.example", "app.corp.example"] {
+            assert_eq!(resolve_name(&client, name), Some(HOTEL_ADDRESS.into()), "{name}");
+        }
+        if (is_helper, signal) == (true, Signal::KILL) {
+            read_output(&mut client.create_command(&["tun", "restore"]));
+        }
+        wait_until("resolv.conf is as it was", || read_resolv_conf(&client) == original);
+        drop(helper);
+        if !is_helper {
+            client.wait_for_exit();
+            client.start();
+        }
+        connections.iter_mut().for_each(|(_, service)| assert_reset(service));
+        wait_until("the client has no device", || client.read_metric("weir_client_tun_active") == 0.0);
+    }
+}
+
+#[test]
+fn another_user_and_a_foreign_page_are_refused() {
+    require_lab!();
+    let (deployment, client) = start_site();
+    let (_helper, listener) = (start_helper(&client), listen_on_all_addresses(&deployment.connector.host, 80));
+    for interface in [&[][..], &["--interface", "weir0"], &["--interface", "198.19.0.2", "--connect-timeout", "1"]] {
+        let mut curl = client.host.command("setpriv");
+        curl.args(["--reuid", &OTHER_USER_ID.to_string(), "curl", "-qsS", "--noproxy", "*", "http://10.20.0.1/"]);
+        read_error(curl.args(interface).process_group(0));
+    }
+    assert_eq!(client.wait_for_events("other_user_refused", 2)[1]["is_owner_known"], true);
+    assert_eq!(deployment.connector.read_events("stream_opened").len(), 0);
+
+    for (headers, is_allowed) in [
+        ("Host: app.corp.example\r\nOrigin: http://a.plant.example", true),
+        ("Host: app.corp.example\r\nOrigin: http://hotel.example", false),
+        ("Host: app.corp.example\r\nOrigin: http://10.20.0.77", false),
+        ("Host: rebound.example", false),
+        ("Host: app", false),
+    ] {
+        let (mut browser, service) = open_connection(&client, "app.corp.example", &listener);
+        write!(browser, "POST / HTTP/1.1\r\nUser-Agent: Mozilla/5.0\r\n{headers}\r\n\r\n").unwrap();
+        assert_eq!((&service).read(&mut [0]).is_ok(), is_allowed, "{headers}");
+    }
+}
+
+#[test]
+fn routes_follow_the_policy_and_spare_the_local_network() {
+    require_lab!();
+    let (deployment, client) = start_site();
+    let _helper = start_helper(&client);
+    let relay = deployment.relays[0].host.get_address().to_string();
+    add_services(
+        &deployment,
+        "[[service]]\nname = 'lab'\nsite = 'site'\nport = 1\nhosts = ['198.18.0.0/24', '*.example']\n",
+    );
+    client.read_json(&["status"]);
+    wait_until("the new subnet is captured", || is_captured(&client, "198.18.0.200"));
+    assert!(!is_captured(&client, &relay) && !is_captured(&client, "10.21.0.1"));
+
+    let script = "route add 10.20.7.0/24 dev wan\nroute add 203.0.113.0/24 via 10.20.8.1 dev wan onlink\n";
+    fs::write(client.directory().join("routes"), script).unwrap();
+    read_output(client.create_host_command("ip").args(["-batch", "routes"]));
+    client.host.run(|| fs::write("/etc/resolv.conf", "nameserver 10.20.9.53\n").unwrap());
+    for address in ["10.20.7.1", "10.20.8.1", "10.20.9.53"] {
+        wait_until("the address is not captured", || !is_captured(&client, address));
+    }
+    assert!(["10.20.0.1", "10.20.8.2", "10.20.9.52"].iter().all(|address| is_captured(&client, address)));
+    wait_until("the new resolv.conf has the device", || resolve_name(&client, "app.corp.example").is_some());
+
+    deployment.run_admin(&["set-groups", "laptop", "--none"]);
+    client.read_json(&["status"]);
+    wait_until("the subnet is no longer captured", || !is_captured(&client, "10.20.0.1"));
+}
+
+#[test]
+fn install_starts_a_protected_copy_and_uninstall_removes_it() {
+    require_lab!();
+    let (_deployment, client) = start_site();
+    for directory in ["/etc/systemd/system", "/usr/local", "/run"] {
+        mount_empty_directory(&client.host, directory);
+    }
+    // The lab host has no service manager.
+    let systemctl = r#"#!/bin/sh
+        get_setting() { sed -n "s/^$1=//p" /etc/systemd/system/weir-tun.service; }
+        capabilities() { get_setting CapabilityBoundingSet | tr 'A-Z ' 'a-z,' | sed 's/cap_/+/g'; }
+        case $1 in
+          restart) setpriv --bounding-set "-all,$(capabilities)" $(get_setting ExecStart) >/run/log 2>&1 & echo $! >/run/pid ;;
+          disable) kill "$(cat /run/pid)"; $(get_setting ExecStopPost) ;;
+        esac"#;
+    client.host.run(|| fs::write("/run/systemctl", systemctl).unwrap());
+    read_output(client.host.command("chmod").args(["+x", "/run/systemctl"]));
+    let run_command = |arguments: &[&str]| {
+        read_output(client.create_command(arguments).env("PATH", "/run:/usr/sbin:/usr/bin").env("SUDO_USER", "nobody"))
+    };
+    assert!(run_command(&["tun", "install", "--pool", "100.99.0.0/20"]).contains("65534"));
+    client.wait_for_metric("weir_client_tun_active", 1.0);
+    assert!(resolve_name(&client, "app.corp.example").unwrap().to_string().starts_with("100.99."));
+    let list_files =
+        || read_output(client.host.command("find").args(["/etc/systemd/system", "/usr/local", "-type", "f"]));
+    assert_eq!(list_files(), "/etc/systemd/system/weir-tun.service\n/usr/local/libexec/weir-tun\n");
+    run_command(&["tun", "uninstall"]);
+    wait_until("the device has gone", || !is_captured(&client, "10.20.0.1"));
+    assert_eq!((list_files().as_str(), resolve_name(&client, "app.corp.example")), ("", None));
+}

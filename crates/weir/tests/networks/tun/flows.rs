@@ -1,0 +1,167 @@
+//! UDP flows through the device, a forward and SOCKS5.
+
+use std::{
+    io::{ErrorKind, Read, Write},
+    net::UdpSocket,
+    thread,
+    time::Duration,
+};
+
+use super::*;
+
+/// The largest that IPv4 carries, less the header of SOCKS5.
+const LARGE_SIZE: usize = 65_470;
+
+/// An application's socket, and the header of each of its datagrams.
+struct Application {
+    socket: UdpSocket,
+    header: Vec<u8>,
+    _control: Option<TcpStream>,
+}
+
+impl Application {
+    fn connect(client: &HostedNode, address: SocketAddr) -> Self {
+        let socket =
+            client.host.run(|| UdpSocket::bind(if address.is_ipv4() { "0.0.0.0:0" } else { "[::]:0" }).unwrap());
+        socket.connect(address).and_then(|()| socket.set_read_timeout(Some(TIMEOUT))).unwrap();
+        Self { socket, header: Vec::new(), _control: None }
+    }
+
+    fn associate(client: &HostedNode, host: &str, port: u16) -> Self {
+        let (mut control, mut reply) = (client.host.run(|| connect_tcp(SOCKS_ADDRESS).unwrap()), [0; 12]);
+        control
+            .write_all(b"\x05\x01\0\x05\x03\0\x01\0\0\0\0\0\0")
+            .and_then(|()| control.read_exact(&mut reply))
+            .unwrap();
+        assert_eq!(reply[..10], *b"\x05\0\x05\0\0\x01\x7f\0\0\x01");
+        let header = [&[0, 0, 0, 3, host.len() as u8], host.as_bytes(), &port.to_be_bytes()].concat();
+        let address = (SOCKS_ADDRESS.ip(), u16::from_be_bytes([reply[10], reply[11]])).into();
+        Self { header, _control: Some(control), ..Self::connect(client, address) }
+    }
+
+    fn send_datagram(&self, data: &[u8]) {
+        self.socket.send(&[&self.header, data].concat()).unwrap();
+    }
+
+    fn receive_datagram(&self) -> io::Result<Vec<u8>> {
+        let mut buffer = vec![0; 1 << 16];
+        let size = self.socket.recv(&mut buffer)?;
+        Ok(buffer[..size].strip_prefix(&self.header[..]).unwrap().into())
+    }
+
+    /// Repeats a datagram that is lost, as one is that waits for a busy machine.
+    #[track_caller]
+    fn assert_echo(&self, data: &[u8]) {
+        self.socket.set_read_timeout(Some(Duration::from_millis(500))).unwrap();
+        wait_until("the datagram returns whole", || {
+            self.send_datagram(data);
+            std::iter::from_fn(|| self.receive_datagram().ok()).any(|reply| reply == data)
+        });
+    }
+}
+
+/// Returns the source and the bytes of each datagram that it has echoed.
+fn start_echo(host: &Host, address: &str) -> std::sync::mpsc::Receiver<(SocketAddr, Vec<u8>)> {
+    let (socket, (sender, receiver)) = (host.run(|| UdpSocket::bind(address).unwrap()), std::sync::mpsc::channel());
+    thread::spawn(move || {
+        let mut buffer = vec![0; 1 << 16];
+        while let Ok((size, source)) = socket.recv_from(&mut buffer) {
+            _ = sender.send((source, buffer[..size].to_vec()));
+            _ = socket.send_to(&buffer[..size], source);
+        }
+    });
+    receiver
+}
+
+fn add_forward(client: &HostedNode, destination: &str) -> SocketAddr {
+    let output = read_output(&mut client.create_command(&["forward", "add", destination, "0"]));
+    output.split(' ').next().unwrap().parse().unwrap()
+}
+
+#[test]
+fn every_interface_carries_whole_datagrams_from_the_applications_port() {
+    require_lab!();
+    let (deployment, client) = start_site();
+    let (_helper, site) = (start_helper(&client), &deployment.connector.host);
+    let [ipv4_log, ipv6_log] = ["10.20.0.2:80", "[fd20::1]:80"].map(|address| start_echo(site, address));
+    for (application, log) in [
+        (Application::connect(&client, resolve_address(&client, "a.plant.example", 80)), &ipv4_log),
+        (Application::connect(&client, resolve_address(&client, "fd20::1", 80)), &ipv6_log),
+        (Application::connect(&client, add_forward(&client, "a.plant.example:80/udp")), &ipv4_log),
+        (Application::associate(&client, "10.20.0.2", 80), &ipv4_log),
+    ] {
+        for size in [1, 0, 1472, LARGE_SIZE] {
+            application.assert_echo(&(0..size).map(|index| (index % 251) as u8).collect::<Vec<_>>());
+        }
+        assert_eq!(log.try_iter().last().unwrap().0.port(), application.socket.local_addr().unwrap().port());
+    }
+    // Each flow ends soon after its socket.
+    let events = deployment.connector.wait_for_events("stream_closed", 4);
+    assert_eq!(events.iter().filter(|event| event["destination"] == "a.plant.example:80/udp").count(), 2);
+
+    let application = Application::associate(&client, "10.20.0.2", 80);
+    for datagram in [&b"\0\0\x01\x01\x0a\x14\0\x02\0\x50fragment"[..], b"\0\0\0\x03\xff", b""] {
+        application.socket.send(datagram).unwrap();
+    }
+    application.assert_echo(b"valid");
+    assert!(ipv4_log.try_iter().all(|(_, data)| data != b"fragment"));
+    assert_eq!(
+        client.host.run(|| client.read_metrics())[r#"weir_client_dropped_datagrams_total{cause="malformed"}"#],
+        3.0
+    );
+}
+
+#[test]
+fn closed_unlisted_and_denied_ports_are_refused() {
+    require_lab!();
+    let (deployment, client) = start_site();
+    let (_helper, site) = (start_helper(&client), &deployment.connector.host);
+    let [_unlisted, log] = ["0.0.0.0:82", "10.20.0.1:80"].map(|address| start_echo(site, address));
+    let connect = |host, port| Application::connect(&client, resolve_address(&client, host, port));
+    let assert_refused = |application: &Application| {
+        application.send_datagram(b"refused");
+        assert_eq!(application.receive_datagram().unwrap_err().kind(), ErrorKind::ConnectionRefused);
+    };
+    for (host, port) in [("app.corp.example", 81), ("fd20::1", 81), ("app.corp.example", 82), ("198.19.0.7", 80)] {
+        assert_refused(&connect(host, port));
+    }
+
+    let script = "exec 3<>/dev/udp/10.20.0.1/80; echo refused >&3; read -r <&3";
+    read_error(client.host.command("setpriv").args(["--reuid", "65534", "bash", "-c", script]));
+    assert_eq!(client.wait_for_events("other_user_refused", 1)[0]["is_owner_known"], true);
+
+    let application = connect("app.corp.example", 80);
+    application.assert_echo(b"allowed");
+    deployment.run_admin(&["set-groups", "laptop", "--none"]);
+    wait_until("the flow is cut", || {
+        application.receive_datagram().is_err_and(|it| it.kind() == ErrorKind::ConnectionRefused)
+    });
+    application.socket.set_read_timeout(Some(TIMEOUT)).unwrap();
+    assert_refused(&application);
+    assert!(log.try_iter().all(|(_, data)| data == b"allowed"));
+}
+
+#[test]
+fn flow_survives_a_kill_at_each_hop_with_its_source_port_and_repeats_nothing() {
+    require_lab!();
+    let mut scenario = crate::programs::Scenario::start();
+    add_site_hosts(&scenario.deployment, &[("app.corp.example", "10.20.0.1")]);
+    allow_networks(&scenario.deployment, "['10.20.0.0/16']");
+    add_services(&scenario.deployment, SERVICES);
+    let log = start_echo(&scenario.deployment.connector.host, "10.20.0.1:80");
+    let application = Application::associate(&scenario.client, "app.corp.example", 80);
+    application.assert_echo(b"");
+    thread::scope(|scope| {
+        let kills = scope.spawn(|| (0..3).for_each(|hop_index| scenario.kill_relay(hop_index)));
+        for index in (0u32..).take_while(|_| !kills.is_finished()) {
+            application.send_datagram(&index.to_be_bytes().repeat(100));
+            thread::sleep(Duration::from_millis(2));
+        }
+    });
+    application.assert_echo(b"");
+    let (sources, mut datagrams): (std::collections::HashSet<_>, Vec<_>) = log.try_iter().unzip();
+    datagrams.retain(|data| !data.is_empty());
+    assert!(!datagrams.is_empty() && datagrams.iter().all(|data| *data == data[..4].repeat(100)));
+    assert!(datagrams.is_sorted_by(|first, second| first < second));
+    assert_eq!((sources.len(), scenario.deployment.connector.read_events("stream_opened").len()), (1, 1));
+}

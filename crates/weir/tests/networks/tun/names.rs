@@ -1,0 +1,84 @@
+//! Split DNS, with and without systemd-resolved.
+
+use std::net::UdpSocket;
+
+use super::*;
+
+fn is_synthetic(address: Option<IpAddr>) -> bool {
+    address.is_some_and(|address| address.to_string().starts_with("198.19."))
+}
+
+fn check_split_dns(has_resolved: bool) {
+    let (deployment, mut client) = start_site();
+    start_hotel_dns(&client);
+    let _bus = has_resolved.then(|| prepare_resolved(&client));
+    let mut resolved = has_resolved.then(|| start_resolved(&client));
+    // More names than systemd-resolved accepts for one link, and a wildcard over the name of a controller.
+    let hosts: Vec<_> =
+        (0..1200).map(|index| format!("host-{index}.york.example")).chain(["*.lab.example".into()]).collect();
+    add_services(&deployment, &format!("[[service]]\nname = 'many'\nsite = 'site'\nport = 1\nhosts = {hosts:?}\n"));
+    let path = deployment.get_topology_path();
+    let controllers = "controllers = ['controller.example:443', 'second.lab.example:443']\n";
+    fs::write(&path, controllers.to_owned() + &fs::read_to_string(&path).unwrap()).unwrap();
+    add_services(&deployment, "");
+    client.read_json(&["status"]);
+    let helper = start_helper(&client);
+
+    let names = ["app.corp.example", "app.weir", "x.y.plant.example", "host-1199.york.example", "first.lab.example"];
+    wait_until("the client has the new names", || is_synthetic(resolve_name(&client, names[4])));
+    let addresses = names.map(|name| resolve_name(&client, name));
+    assert!(addresses.into_iter().all(is_synthetic), "{addresses:?}");
+    for name in ["hotel.example", "www.corp.example", "plant.example", "public.york.example", "second.lab.example"] {
+        assert_eq!(resolve_name(&client, name), Some(HOTEL_ADDRESS.into()), "{name}");
+    }
+    assert_eq!(resolve_name(&client, "absent.weir."), None);
+    let reverse = read_output(client.create_host_command("getent").args(["hosts", &addresses[2].unwrap().to_string()]));
+    assert!(reverse.trim_end().ends_with(names[2]), "{reverse}");
+
+    client.start();
+    if resolved.take().is_some() {
+        resolved = Some(start_resolved(&client));
+    }
+    client.wait_for_metric("weir_client_tun_active", 1.0);
+    wait_until("the resolver asks the client", || is_synthetic(resolve_name(&client, "new.plant.example")));
+    assert_eq!(names.map(|name| resolve_name(&client, name)), addresses);
+
+    let socket = client.host.run(|| UdpSocket::bind("127.0.0.1:0").unwrap());
+    socket.send_to(b"\0\0\0\0\0\x01\0\0\0\0\0\0\xc0\x0c", "127.119.101.53:53").unwrap();
+    wait_until("the malformed query is counted", || {
+        client.host.run(|| client.read_metrics()).get(r#"weir_client_tun_drops_total{cause="malformed_dns"}"#)
+            == Some(&1.0)
+    });
+
+    drop(helper);
+    wait_until("the hotel answers every name", || resolve_name(&client, names[0]) == Some(HOTEL_ADDRESS.into()));
+    drop(resolved);
+}
+
+#[test]
+fn only_the_networks_names_are_captured_through_resolv_conf() {
+    require_lab!();
+    check_split_dns(false);
+}
+
+#[test]
+fn only_the_networks_names_are_captured_through_systemd_resolved() {
+    require_lab!();
+    check_split_dns(true);
+}
+
+#[test]
+fn names_that_the_site_lacks_cannot_exhaust_the_pool() {
+    require_lab!();
+    let (deployment, client) = start_site();
+    crate::targets::serve_dns(&deployment.connector, "127.0.0.1", |name, _| {
+        Some(if name.starts_with(b"\x04real") { (0, vec![10, 20, 0, 2]) } else { (3, Vec::new()) })
+    });
+    let _helper =
+        Process::spawn(&mut client.create_command(&["tun", "serve", "--user", "0", "--pool", "198.19.0.0/24"]));
+    client.wait_for_metric("weir_client_tun_active", 1.0);
+    let names = (0..300).map(|index| format!("made-up-{index}.plant.example."));
+    let output = client.create_host_command("getent").arg("ahosts").args(names).output().unwrap();
+    assert_eq!(String::from_utf8(output.stdout).unwrap().matches("STREAM").count(), 62);
+    assert!(["real.plant.example", "app.corp.example"].iter().all(|name| is_synthetic(resolve_name(&client, name))));
+}
