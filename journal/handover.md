@@ -26,3 +26,32 @@ A connector's restart reset every stream that outlasted its drain: 8,104 of 8,10
 **Pending connects.** The service has been given no byte, so the successor connects again. Waiting for them would add their timeout to everyone's pause. The service may see one empty connection, as it may for a withdrawn open.
 
 **`reload` and `restart`.** Adding a service should not break every circuit, so `reload` replaces the process only if the binary or a fixed setting has changed. `restart` stays a stop and a start, which a changed unit needs.
+
+## The storm of handshakes
+
+Moving 10,000 sockets and their state takes 70 to 140 ms. The pause that users see is the new circuits: every session loses all of its own at once, and the first version rebuilt them all at once. A session that is not in use now waits a random part of 2.25 s, unless it is used meanwhile or has the shortest lease.
+
+All runs have 10,100 streams, 100 of them with keystrokes, six relays and one connector, on three vCPUs of a busy host, in the `quick` profile. The figure is the p99 of the keystrokes sent in the 5 s from the command. None lost a stream.
+
+| Clients | All at once | Idle ones spread |
+|---|---|---|
+| 1,000, with a CPU of their own; alternate runs | 0.89, 1.10, 1.12 s | 0.30, 0.39, 0.34 s |
+| The same with 600 stalled and 4 running downloads | Not run | 0.60 s |
+| The same with two replicas, upgraded in turn | Not run | 0.68 s |
+| 2,000, with a CPU of their own | Not run | 2.57, 1.45 s |
+| 2,000, sharing all three | 2.56 s | 3.21 s; 2.28 s if the delay counts from the dated failure |
+
+The spread first looked like a loss, in the last row. There one thread does the handshakes of all 2,000 clients, and it was itself up to 2.6 s late with its keystrokes, so the runs cannot tell the designs apart. The target of 2 s is unproven at that size. The cost of the spread is that what a service pushes to an idle stream waits up to 2.25 s longer.
+
+## Failures
+
+| Case | Result |
+|---|---|
+| Either process killed at each of the 8 messages, under mixed load | No wrong byte or false EOF. A successor's death before `Commit` loses nothing, and every other case resets within 1.6 s |
+| The successor stops while it reads the snapshots | A pause of 5.6 s, and no loss |
+| It never answers | No pause, and an error after 30 s |
+| The previous release as the new binary | It does not know the subcommand, and exits. With an environment variable instead, it would have started as a second connector and ended every session |
+| Three commands at once | Three upgrades in turn, since the control socket is handed over too |
+| 1,500 simulator seeds with upgrades among their other faults | No violation |
+
+It has not run under a real systemd, only under the tests' stand-in with the unit's user and commands.

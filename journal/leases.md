@@ -71,7 +71,11 @@ On real processes, with an unoptimized build on four shared CPUs, one run each. 
 | All relays are cut off for 10 s, under load | All | 0 of 4,104, but keystrokes were still slow 20 s later. Optimized: 0 of 8,104, and normal after 20 s |
 | All relays are killed for 10 s, under load | Not run | 0 of 4,104 |
 
-In the simulator, `failure::parking::a_hundred_thousand_parked_sessions_return_at_once` cuts off the site of 1,000 clients with 100 sessions each for 30 s. All 100,000 were parked at one connector with 4 workers, reserving 20 KiB each, and none was evicted. All had resumed 4.5 s after its return, in virtual time, which has no cost for CPU. Real processes were not run at that size.
+In the simulator, `failure::parking::a_hundred_thousand_parked_sessions_return_at_once` cuts off the site of 1,000 clients with 100 sessions each for 30 s. All 100,000 were parked at one connector with 4 workers, reserving 20 KiB each, and none was evicted. All had resumed 4.5 s after its return, in virtual time, which has no cost for CPU. Real processes were not run at that size, because the machine's hard limit is 20,000 descriptors per process.
+
+With 14,000 sessions of 500 clients on real processes (`quick` profile, three shared vCPUs, one run), the site was cut off for 30 s and its connector upgraded meanwhile. All were parked, with 21 KB reserved each, 129 MiB resident in all and 1.3% of a core. None was lost. They resumed within 11.7 s of the return, while the one thread that ran all clients was full. From 12 s into the outage the relays still built 2,400 hops a second for sessions whose connector they had lost, which remains to be fixed.
+
+A download and an upload of 4.5 GB each, with every relay cut off for 10 minutes after their first 1.1 GB and the connector upgraded in the middle, flowed again after 0.5 s and had the right hashes (one run).
 
 ## Cost
 
