@@ -1,5 +1,7 @@
 # The controller
 
+The [log](control-log.md) has replaced the write lock and the merge that this entry describes.
+
 **Decision.** One set of queries on SQLite or PostgreSQL under one write lock, with the signed directory as the only record of topology and revocations. A starting controller waits for all relays, or more than half after 3 s. A revocation reaches 60 polling relays in under 0.15 s, and waits at most 0.4 s behind an invitation of 40,000. PostgreSQL is reached through an in-process tunnel, which cut a silent failover from 23 s to 2.2 s. The last three sections are newer than the rest, and replace it where they differ.
 
 The problem: enroll and revoke 40,000 technicians with no single point of failure, and never let a revoked identity back in, even when the controller returns with an old or empty database. It is not the hot path, so the aim was few mechanisms. The alternatives below were rejected by reasoning unless a number is given.

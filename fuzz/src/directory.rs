@@ -79,7 +79,9 @@ impl Network {
                 peers.all(|peer| mesh.get_placement(peer).unwrap().is_adjacent(&mesh.get_placement(name).unwrap()))
             );
         }
-        directory.contents().clone().merge_branch(self.next_directory.contents(), 2, &|version| version);
+        let mut merged = directory.contents().clone();
+        merged.keep_revocations(self.next_directory.contents());
+        merged.restamp_differences(self.next_directory.contents());
     }
 
     fn check_paths(&self, statuses: Vec<Status>) {

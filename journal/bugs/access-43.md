@@ -1,6 +1,6 @@
 # access-43: a node's renewal prevents the merge of a lost revocation
 
-Status: partly fixed
+Status: fixed
 
 Found by a model tester of the operator's tools.
 
@@ -19,3 +19,5 @@ Found by a model tester of the operator's tools.
 **Cost.** Whoever has a retired `network-key` and such a node's private keys can have a forged directory merged for that much longer.
 
 **What remains.** That window. [access-27](access-27.md) has the reason and the expected failure.
+
+**Closed by the [log](../control-log.md).** A renewal no longer affects whose directory is trusted, and `renew-retired` is deleted. [access-27](access-27.md) has the rule and the tests.

@@ -17,3 +17,5 @@ Stored certificates have no expiry, and would otherwise lock their admins out. M
 **Test.** `admin::changed_lifetime_applies_from_the_next_use_and_readmits_no_copy` and `admin::expiry_of_an_earlier_release_is_fixed_at_the_upgrade` of weir-controller.
 
 **Cost.** Lowering the setting no longer ends an idle credential. `revoke` does.
+
+**With the [log](../control-log.md).** The first limit is closed. The log's first entry holds the lifetime and the stored expiries, so a recovery restores them, and a database that has no such entry accepts no certificate without an expiry. Tests: `upgrade::expiry_of_an_earlier_release_is_fixed_at_the_upgrade_and_outlasts_the_database` and `upgrade::network_that_began_with_the_log_accepts_no_certificate_without_an_expiry`.

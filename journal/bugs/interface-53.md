@@ -17,3 +17,5 @@ Found by a model, and reproduced by a model developer.
 **Rerun.** A new script shows the bug on real processes before the fix. It holds with SQLite and a running or stopped controller, with PostgreSQL, and on the databases of both earlier releases. With PostgreSQL stopped or frozen, it shows the remainder.
 
 **Cost.** The command waits up to 30 s for a database that does not answer.
+
+**With the [log](../control-log.md).** The replica's copy has the invited names too, which `admin::offline_admin_needs_no_database` checks. Only a machine with nothing but `network-key` remains.

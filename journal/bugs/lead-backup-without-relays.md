@@ -1,6 +1,6 @@
 # lead-backup-without-relays: a backup from before the first relay is served without a report
 
-Status: partly fixed
+Status: fixed
 
 Found by a model tester of the operator's tools.
 
@@ -23,3 +23,5 @@ Three tests of `audit` and two of `recovery` restore a network without relays. T
 **Cost.** A network without an enrolled relay needs `skip-catch-up` after a restoration onto a new disk. A further replica's first start has the same files, so it also waits while no other replica runs. On real processes, starting the first replica and `skip-catch-up` each end that wait.
 
 **A second look.** `weir admin recover` ([state-69](state-69.md)) does not help, because the image has a database. Serving only the commands that enroll a relay, until one has enrolled, was examined and not built. Those commands are `apply` and `invite`, so an admin who was revoked after the image could still enroll a relay of their own, which ends the wait. It would also refuse the documented `sync` before the first relay. No evidence on that disk separates the image from a restart.
+
+**Closed with the [log](../control-log.md).** Since no evidence separates the image from a restart, a restart without an enrolled relay now waits too, for a relay, a replica or `skip-catch-up`. Only the first start after `init` does not. An image from before that start is still served, and holds nothing but the first admin. The cost is one command after each restart during the setup. Test: `recovery::disk_image_that_lists_no_relay_waits_for_a_report`, which was the expected failure.

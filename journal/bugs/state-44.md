@@ -1,6 +1,6 @@
 # state-44: `sync --max-revocations 0` ends access and prints "No changes"
 
-Status: partly fixed
+Status: fixed
 
 Found by a model tester of the controller's fixes.
 
@@ -19,3 +19,5 @@ One without a reported session cannot be counted, so a limit above 0 can still b
 **Rerun.** The finder's script is lost. A new one, with a technician whom cdf109b enrolled, shows the bug before the fix and holds after it.
 
 **Cost.** After each restoration, one `sync` needs a confirmation or room for one revocation, even if nothing was lost. In that run, a hostile connector can have names revoked that are neither known nor listed, or make the run exceed its limit.
+
+**Closed by the [log](../control-log.md).** A credential is returned once a relay holds its enrollment, so a restored controller knows and counts each technician, and the cutoff is deleted. While no relay runs, the credential lasts an hour, and is not renewed if its entry is lost. Tests: `recovery::sync_after_a_restoration_counts_each_enrollment_against_the_revocation_limit` and `recovery::enrollment_that_no_relay_holds_lasts_an_hour_and_is_not_renewed_once_it_is_lost`.

@@ -204,7 +204,7 @@ def run_revocation_and_disks(harness: Harness) -> None:
         for node in nodes:
             node.wait_until_ready()
 
-    for lost_files in [(), ("controller.db*", "published-directory")]:
+    for lost_files in [(), ("controller.db*", "control-log")]:
         with harness.record_fault("kill", CONTROLLER, Outcome.UNINTERRUPTED, ["client-0"]):
             restore_disks([controller], *lost_files)
     relay = harness.get_hop("client-0", generator.randrange(3))

@@ -157,7 +157,7 @@ async fn measure_revocations(network: &Network, controller: &Controller) {
         let directory = controller.load_directory().await.unwrap();
         let name = format!("client-{index}");
         let polls =
-            relays.iter().map(|relay| poll_directory(&dialer, relay, Some(&directory), Duration::from_secs(30)));
+            relays.iter().map(|relay| poll_directory(&dialer, relay, Some(&directory), None, Duration::from_secs(30)));
         let wait_for_polls = async { (join_all(polls).await, Instant::now()) };
         let revoke = async {
             tokio::time::sleep(Duration::from_millis(200 + 7 * index as u64)).await;

@@ -1,26 +1,23 @@
-//! The audit log. Each entry has a tag that whoever holds only the database cannot compute.
+//! The audit table, which repeats the log's audit entries for queries.
 
-use aws_lc_rs::hmac;
-use futures_util::TryStreamExt;
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
-use sqlx::{AnyConnection, Row, any::AnyRow};
-use weir_directory::{Name, UnixSeconds, encode};
+use sqlx::{AssertSqlSafe, Row};
+use weir_directory::{Name, UnixSeconds};
 
 use crate::{
     controller::Controller,
-    database::{get_unsigned, upsert_rows},
-    error::Error,
+    database::{format_parameters, get_unsigned},
+    entry::{AuditEntry, LogEntry},
+    error::{Error, refuse_input},
+    import::parse_audit_row,
+    log_store::{Block, load_blocks},
+    snapshot::{EntryReader, Snapshot},
 };
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct AuditEntry {
-    pub sequence: u64,
-    pub recorded_at: UnixSeconds,
-    pub actor: String,
-    pub action: String,
-    pub subject: String,
-    pub detail: String,
-}
+const ROWS_PER_STATEMENT: usize = 1024;
+const BLOCKS_PER_QUERY: u64 = 64;
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct AuditVerification {
@@ -30,84 +27,142 @@ pub struct AuditVerification {
     pub untagged_count: u64,
     /// Sequence numbers, with 0 for an invalid one.
     pub altered: Vec<u64>,
-    /// Gaps in the sequence. The loss of the newest entries leaves none, and looks like a restoration.
     pub missing_count: u64,
 }
 
-impl AuditEntry {
-    pub(crate) fn parse_row(row: &AnyRow) -> Result<Self, Error> {
-        Ok(Self {
-            sequence: get_unsigned(row, "sequence")?,
-            recorded_at: get_unsigned(row, "recorded_at")?,
-            actor: row.try_get("actor")?,
-            action: row.try_get("action")?,
-            subject: row.try_get("subject")?,
-            detail: row.try_get("detail")?,
-        })
-    }
-
-    pub(crate) fn compute_tag(&self, key: &hmac::Key) -> i64 {
-        i64::from_le_bytes(*hmac::sign(key, &encode(self)).as_ref().first_chunk().expect("an HMAC has 32 bytes"))
-    }
+/// Reads the entries of a snapshot's log from the database.
+pub(crate) struct EntryScan<'a> {
+    controller: &'a Controller,
+    snapshot: &'a Snapshot,
+    /// The number of blocks before the next.
+    sequence: u64,
+    reader: EntryReader,
 }
 
-/// Numbers `entries` and appends them. The caller holds the write lock.
-pub(crate) async fn append_audit_entries(
-    connection: &mut AnyConnection,
-    key: &hmac::Key,
-    entries: &mut [AuditEntry],
-) -> Result<(), Error> {
-    if entries.is_empty() {
-        return Ok(());
+impl<'a> EntryScan<'a> {
+    /// An entry starts after the first `sequence` blocks.
+    pub fn new(controller: &'a Controller, snapshot: &'a Snapshot, sequence: u64) -> Self {
+        Self { controller, snapshot, sequence, reader: EntryReader::default() }
     }
-    let query = sqlx::query("SELECT COALESCE(MAX(sequence), 0) AS last_sequence FROM audit_log");
-    let last_sequence = get_unsigned(&query.fetch_one(&mut *connection).await?, "last_sequence")?;
-    entries.iter_mut().zip(last_sequence + 1..).for_each(|(entry, sequence)| entry.sequence = sequence);
-    let columns = ["sequence", "recorded_at", "actor", "action", "subject", "detail", "tag"];
-    upsert_rows(connection, "audit_log", &columns, entries, |query, entry| {
-        let query = query.bind(entry.sequence as i64).bind(entry.recorded_at as i64);
-        query
-            .bind(&entry.actor)
-            .bind(&entry.action)
-            .bind(&entry.subject)
-            .bind(&entry.detail)
-            .bind(entry.compute_tag(key))
-    })
-    .await
-}
 
-/// Loads the newest `limit` entries that have `name` as their actor or subject, oldest first.
-pub(crate) async fn load_audit_entries(
-    connection: &mut AnyConnection,
-    name: Option<&Name>,
-    limit: u32,
-) -> Result<Vec<AuditEntry>, Error> {
-    let statement = "SELECT * FROM audit_log WHERE $1 IN ('', actor, subject) ORDER BY sequence DESC LIMIT $2";
-    let query = sqlx::query(statement).bind(name.map_or("", Name::as_str)).bind(i64::from(limit));
-    query.fetch_all(connection).await?.iter().rev().map(AuditEntry::parse_row).collect()
+    /// Returns at least one entry, or `None` at the end.
+    pub async fn load_entries(&mut self) -> Result<Option<Vec<LogEntry>>, Error> {
+        let mut entries = Vec::new();
+        while entries.is_empty() && self.sequence < self.snapshot.position().sequence {
+            let count = BLOCKS_PER_QUERY.min(self.snapshot.position().sequence - self.sequence);
+            let blocks =
+                load_blocks(&mut *self.controller.database.pool.acquire().await?, self.sequence, count).await?;
+            for index in 0..count as usize {
+                self.sequence += 1;
+                let is_expected = |it: &&Block| {
+                    it.previous.sequence + 1 == self.sequence && self.snapshot.includes_position(it.compute_position())
+                };
+                let error = Error::InvalidLog { sequence: self.sequence, cause: "has been edited or removed" };
+                let block = blocks.get(index).filter(is_expected).ok_or(error)?;
+                entries.extend(self.reader.read_block(block, &self.controller.key_file)?);
+            }
+        }
+        Ok(Some(entries).filter(|entries| !entries.is_empty()))
+    }
 }
 
 impl Controller {
-    pub(crate) async fn verify_audit_log(&self) -> Result<AuditVerification, Error> {
-        self.publish_seal_bound().await?;
-        let seals = self.load_audit_seals().await?;
-        let key = self.replica.lock().await.key_file.derive_audit_key();
-        let (mut result, mut last_sequence) = (AuditVerification::default(), 0);
-        // Any condition on `sequence` would skip a row that has been given an invalid or repeated one.
-        let mut rows = sqlx::query("SELECT * FROM audit_log ORDER BY sequence").fetch(&self.database.pool);
-        while let Some(row) = rows.try_next().await? {
-            let (sequence, tag) = (get_unsigned(&row, "sequence").unwrap_or(0), row.try_get::<i64, _>("tag").ok());
-            match AuditEntry::parse_row(&row).ok().filter(|_| sequence > last_sequence) {
-                Some(entry) if tag == Some(entry.compute_tag(&key)) => {
-                    result.verified_count += 1;
-                    result.verified_since.get_or_insert(entry.recorded_at);
-                }
-                Some(entry) if tag == Some(0) && seals.contains_entry(&entry) => result.untagged_count += 1,
-                _ => result.altered.push(sequence),
+    /// Adds the rows that follow the table's last.
+    pub(crate) async fn extend_audit_table(&self) -> Result<(), Error> {
+        let (_guard, snapshot) = (self.audit_lock.lock().await, self.get_snapshot());
+        let last_sequence = snapshot.get_last_summary().audit_sequence;
+        let mut stored_sequence = self.load_last_audit_sequence(last_sequence).await?;
+        let mut scan = EntryScan::new(self, &snapshot, snapshot.find_audit_entry(stored_sequence + 1));
+        while stored_sequence < last_sequence
+            && let Some(entries) = scan.load_entries().await?
+        {
+            let rows: Vec<_> = entries.iter().flat_map(|entry| &entry.audit).collect();
+            // Another replica may be adding the same rows.
+            while let Some(batch) =
+                rows[rows.partition_point(|it| it.sequence <= stored_sequence)..].chunks(ROWS_PER_STATEMENT).next()
+            {
+                self.insert_audit_rows(batch).await?;
+                let written_sequence = batch.last().map_or(0, |row| row.sequence);
+                stored_sequence = self.load_last_audit_sequence(last_sequence).await?.max(written_sequence);
             }
-            result.missing_count += sequence.saturating_sub(last_sequence + 1);
-            last_sequence = last_sequence.max(sequence);
         }
+        Ok(())
+    }
+
+    async fn load_last_audit_sequence(&self, max_sequence: u64) -> Result<u64, Error> {
+        let query = sqlx::query("SELECT COALESCE(MAX(sequence), 0) AS sequence FROM audit_log WHERE sequence <= $1");
+        get_unsigned(&query.bind(max_sequence as i64).fetch_one(&self.database.pool).await?, "sequence")
+    }
+
+    async fn insert_audit_rows(&self, rows: &[&AuditEntry]) -> Result<(), Error> {
+        let tuples: Vec<_> = (0..rows.len()).map(|index| format_parameters(6 * index, 6)).collect();
+        let statement = format!(
+            "INSERT INTO audit_log (sequence, recorded_at, actor, action, subject, detail) VALUES {} \
+             ON CONFLICT DO NOTHING",
+            tuples.join(", ")
+        );
+        let mut query = sqlx::query(AssertSqlSafe(statement)).persistent([1, ROWS_PER_STATEMENT].contains(&rows.len()));
+        for AuditEntry { sequence, recorded_at, actor, action, subject, detail } in rows {
+            query = query
+                .bind(*sequence as i64)
+                .bind(*recorded_at as i64)
+                .bind(actor)
+                .bind(action)
+                .bind(subject)
+                .bind(detail);
+        }
+        let (mut connection, _turn) = self.database.acquire_writer().await?;
+        Ok(query.execute(&mut *connection).await.map(drop)?)
+    }
+
+    /// Loads the newest `limit` entries that have `name` as their actor or subject, oldest first.
+    pub(crate) async fn load_audit_entries(&self, name: Option<&Name>, limit: u32) -> Result<Vec<AuditEntry>, Error> {
+        self.extend_audit_table().await?;
+        let statement = "SELECT * FROM audit_log WHERE $1 IN ('', actor, subject) ORDER BY sequence DESC LIMIT $2";
+        let query = sqlx::query(statement).bind(name.map_or("", Name::as_str)).bind(i64::from(limit));
+        query.fetch_all(&self.database.pool).await?.iter().rev().map(parse_audit_row).collect()
+    }
+
+    /// Compares the table with the log.
+    pub(crate) async fn verify_audit_log(&self) -> Result<AuditVerification, Error> {
+        let snapshot = self.get_snapshot();
+        self.extend_audit_table().await?;
+        let import = &snapshot.marks.import;
+        let mut result = AuditVerification { altered: import.altered.clone(), ..AuditVerification::default() };
+        let (mut scan, mut last_sequence) = (EntryScan::new(self, &snapshot, 0), 0);
+        // The admin gets the cause, which a server error would hide.
+        let describe_error = |error| match error {
+            Error::InvalidLog { .. } => refuse_input(None, error.to_string()).into(),
+            error => error,
+        };
+        while let Some(entries) = scan.load_entries().await.map_err(describe_error)? {
+            let mut expected: BTreeMap<_, _> =
+                entries.into_iter().flat_map(|it| it.audit).map(|it| (it.sequence, it)).collect();
+            let Some(&end) = expected.keys().next_back() else { continue };
+            // The log of an earlier release may have had gaps.
+            result.missing_count += end - last_sequence - expected.len() as u64;
+            let query = sqlx::query("SELECT * FROM audit_log WHERE sequence > $1 AND sequence <= $2 ORDER BY sequence");
+            for row in query.bind(last_sequence as i64).bind(end as i64).fetch_all(&self.database.pool).await? {
+                let sequence = get_unsigned(&row, "sequence").unwrap_or(0);
+                match parse_audit_row(&row).ok().zip(expected.remove(&sequence)) {
+                    Some((stored, logged)) if stored != logged => result.altered.push(sequence),
+                    Some(_) if result.untagged_count < import.untagged_count => result.untagged_count += 1,
+                    Some((stored, _)) => {
+                        result.verified_count += 1;
+                        result.verified_since.get_or_insert(stored.recorded_at);
+                    }
+                    None => result.altered.push(sequence),
+                }
+            }
+            (result.missing_count, last_sequence) = (result.missing_count + expected.len() as u64, end);
+        }
+        // A row that another replica has just added is in the log by now.
+        let statement = "SELECT sequence FROM audit_log WHERE sequence IS NULL OR NOT (sequence BETWEEN 1 AND $1)";
+        let rows = sqlx::query(statement).bind(last_sequence as i64).fetch_all(&self.database.pool).await?;
+        self.refresh_snapshot().await?;
+        let later = last_sequence + 1..=self.get_snapshot().get_last_summary().audit_sequence;
+        let sequences = rows.iter().map(|row| row.try_get::<i64, _>(0).map_or(0, |it| it.max(0) as u64));
+        result.altered.extend(sequences.filter(|sequence| !later.contains(sequence)));
         Ok(result)
     }
 }

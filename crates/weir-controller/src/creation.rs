@@ -9,6 +9,7 @@ use crate::{
     error::Error,
     key_file::{FILE_NAME, KeyFile},
     topology::check_addresses,
+    transaction::{Transaction, WriteMode},
 };
 
 impl Controller {
@@ -22,7 +23,7 @@ impl Controller {
     }
 
     /// Creates an empty database for the network of `network-key`. A controller that starts on it waits for the relays'
-    /// directory.
+    /// copies of the log. Returns [`Error::NetworkExists`] if the database has a network.
     pub async fn create_recovery_database(
         config: ControllerConfig,
         state_directory: StateDirectory,
@@ -32,8 +33,10 @@ impl Controller {
         KeyFile::load(&state_directory)?;
         // An existing database is not migrated, since replicas of an earlier release may be using it.
         let stored = Database::connect(&config, &state_directory).await?;
-        let query = sqlx::query("SELECT 1 FROM network WHERE directory_version > 0");
-        let has_network = matches!(query.fetch_optional(&stored.pool).await, Ok(Some(_)));
+        let mut has_network = false;
+        for statement in ["SELECT 1 FROM log_blocks", "SELECT 1 FROM signed_state"] {
+            has_network |= matches!(sqlx::query(statement).fetch_optional(&stored.pool).await, Ok(Some(_)));
+        }
         stored.pool.close().await;
         if has_network {
             return Err(Error::NetworkExists("the database".into()));
@@ -62,13 +65,14 @@ impl Controller {
             Err(Error::WrongNetwork) => return Err(Error::NetworkExists("the database".into())),
             result => result?,
         };
-        let mut transaction = controller.begin_transaction(LOCAL_ACTOR).await?;
-        transaction.record_audit("init", "", key_file.authority.controllers.join(" "));
-        transaction.require_signature();
+        let record_init = |transaction: &mut Transaction<'_>| {
+            transaction.record_audit("init", "", key_file.authority.controllers.join(" "));
+            Ok(())
+        };
         let save_network = async {
             key_file.save(&controller.state_directory)?;
             save_admin()?;
-            transaction.commit().await
+            controller.write(LOCAL_ACTOR, WriteMode::Command, record_init).await
         };
         if let Err(error) = save_network.await {
             // A commit may have lost only its reply.

@@ -6,10 +6,11 @@ use serde::de::DeserializeOwned;
 use sqlx::{
     Any, AnyConnection, AnyPool, AssertSqlSafe, ConnectOptions, Row,
     any::{AnyArguments, AnyConnectOptions, AnyPoolOptions, AnyRow},
+    pool::PoolConnection,
     sqlite::SqliteConnectOptions,
 };
-use tokio::{sync::watch, task::JoinSet};
-use weir_directory::{Name, StateDirectory, write_private_file};
+use tokio::sync::{Mutex, MutexGuard, watch};
+use weir_directory::{StateDirectory, write_private_file};
 
 use crate::{
     config::{ControllerConfig, DatabaseLocation},
@@ -23,36 +24,22 @@ pub(crate) const SQLITE_FILE: &str = "controller.db";
 /// Exists in the state directory of a replica whose last start was on PostgreSQL.
 const POSTGRESQL_MARKER_FILE: &str = "uses-postgresql";
 const SQLITE_SETTINGS: &str = "PRAGMA busy_timeout = 60000; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL";
-/// The timeout frees the write lock of a replica that is frozen or cut off. Commits are flushed whatever the server's
-/// default is, and a stronger default, such as waiting for a standby, is kept.
-const POSTGRESQL_SETTINGS: &str = "SET idle_in_transaction_session_timeout = '10s'; \
-    SET application_name = 'weir-controller'; \
+/// Commits are flushed whatever the server's default is, and a stronger default, such as waiting for a standby, is kept.
+const POSTGRESQL_SETTINGS: &str = "SET application_name = 'weir-controller'; \
     SET default_transaction_isolation = 'read committed'; \
     SELECT set_config('synchronous_commit', 'on', false) WHERE current_setting('synchronous_commit') = 'off'";
-/// Only the holder of the write lock has a transaction id and waits for its client. The server cannot tell a frozen
-/// client from one that computes or sends a large statement, so a heartbeat extends the wait to the idle timeout.
-/// A migration holds its advisory lock outside transactions too, where the server's timeout does not apply.
-const TERMINATE_STALLED_WRITER: &str = "SELECT pid FROM pg_stat_activity AS writer \
-    WHERE CASE WHEN datname = current_database() \
-    AND application_name = 'weir-controller' AND wait_event_type = 'Client' \
-    AND (backend_xid IS NOT NULL OR (state_change < clock_timestamp() - interval '10 seconds' \
-        AND pid IN (SELECT pid FROM pg_locks WHERE locktype = 'advisory'))) \
-    AND state_change < clock_timestamp() - $1 * interval '1 second' \
-    AND (state_change < clock_timestamp() - interval '10 seconds' OR NOT EXISTS (SELECT FROM pg_stat_activity \
-        WHERE application_name = 'weir-heartbeat ' || writer.pid \
-        AND state_change > clock_timestamp() - interval '1 second')) THEN pg_terminate_backend(pid) END";
-const SEND_WRITER_HEARTBEAT: &str = "SELECT set_config('application_name', 'weir-heartbeat ' || $1, false)";
+/// Only a migration holds a lock while it waits for its client, which may be frozen or cut off.
+const TERMINATE_STALLED_MIGRATION: &str = "SELECT pid FROM pg_stat_activity \
+    WHERE CASE WHEN datname = current_database() AND application_name = 'weir-controller' \
+    AND wait_event_type = 'Client' AND state_change < clock_timestamp() - interval '10 seconds' \
+    AND pid IN (SELECT pid FROM pg_locks WHERE locktype = 'advisory') THEN pg_terminate_backend(pid) END";
 /// Sessions are rewritten every few seconds, which would fill the write-ahead log and its archive.
 const STOP_LOGGING_SESSIONS: &str = "DO $$ BEGIN \
     IF (SELECT relpersistence FROM pg_class WHERE oid = 'session_reports'::regclass) = 'p' \
     THEN ALTER TABLE session_reports SET UNLOGGED; END IF; END $$";
 const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(250);
-/// How long a write may be silent while an admin waits for the lock.
-const URGENT_STALL_TIMEOUT: Duration = Duration::from_secs(1);
-/// The server's own timeout does not cover a replica that stops while it receives rows.
-pub(crate) const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// Rows per statement.
-const BATCH_SIZE: usize = 128;
+const BATCH_SIZE: usize = 512;
 
 /// Refuses the default SQLite file to a replica of a PostgreSQL database. The file may be left from before the move, and
 /// the replica would diverge from the others.
@@ -71,9 +58,8 @@ pub(crate) fn check_database_setting(config: &ControllerConfig, state_directory:
 pub(crate) struct Database {
     pub pool: AnyPool,
     pub is_sqlite: bool,
-    /// Writes that wait for the lock can occupy all of `pool`.
-    preemption_pool: AnyPool,
-    heartbeat_pool: AnyPool,
+    /// SQLite's own lock is not fair, so this replica's writes queue here.
+    write_turn: Mutex<()>,
     /// The latest wait for a connection failed, and none has opened since.
     is_unreachable: watch::Sender<bool>,
     primary: Arc<Primary>,
@@ -85,7 +71,7 @@ impl Database {
     /// took a missing database for a lost one would serve beside the others.
     pub async fn create(config: &ControllerConfig, state_directory: &StateDirectory) -> Result<(), Error> {
         let database = Self::connect(config, state_directory).await?;
-        let result = database.preempt_writers_after(STALL_TIMEOUT, database.migrate_schema(config)).await;
+        let result = database.migrate_schema(config).await;
         database.pool.close().await;
         result
     }
@@ -107,7 +93,7 @@ impl Database {
             database.pool.close().await;
             return Err(Error::NoDatabase("the database has none of the controller's tables".into()));
         }
-        database.preempt_writers_after(STALL_TIMEOUT, database.migrate_schema(config)).await?;
+        database.migrate_schema(config).await?;
         Ok(database)
     }
 
@@ -126,7 +112,19 @@ impl Database {
     }
 
     async fn migrate_schema(&self, config: &ControllerConfig) -> Result<(), Error> {
-        sqlx::migrate!().run(&self.pool).await.map_err(sqlx::Error::from)?;
+        let terminate_stalled_migrations = async {
+            loop {
+                tokio::time::sleep(STALL_CHECK_INTERVAL).await;
+                if let Ok(Some(_)) = sqlx::query(TERMINATE_STALLED_MIGRATION).fetch_optional(&self.pool).await {
+                    tracing::warn!(event = "stalled_write_terminated");
+                }
+            }
+        };
+        let migrator = sqlx::migrate!();
+        tokio::select! {
+            result = migrator.run(&self.pool) => result.map_err(sqlx::Error::from)?,
+            never = terminate_stalled_migrations, if !self.is_sqlite => never,
+        }
         // A new database cannot know since when an undated admin certificate has been unused, so it accepts none.
         let query = sqlx::query(
             "UPDATE network SET upgraded_at = $1 \
@@ -178,14 +176,11 @@ impl Database {
                 })
             });
         let options = options.disable_statement_logging();
-        let preemption_pool = pool_options.clone().max_connections(1).connect_lazy_with(options.clone());
-        let heartbeat_options = pool_options.clone().max_connections(1).min_connections((!is_sqlite).into());
-        let heartbeat_pool = heartbeat_options.connect_lazy_with(options.clone());
         let pool = pool_options.max_connections(8).connect_with(options).await?;
         if let Some(tunnel) = &mut tunnel {
-            tunnel.update_pools([pool.clone(), preemption_pool.clone(), heartbeat_pool.clone()]);
+            tunnel.update_pool(pool.clone());
         }
-        Ok(Self { pool, is_sqlite, preemption_pool, heartbeat_pool, is_unreachable, primary, _tunnel: tunnel })
+        Ok(Self { pool, is_sqlite, write_turn: Mutex::default(), is_unreachable, primary, _tunnel: tunnel })
     }
 
     /// Runs `connect`, which takes a connection from the pool. Its failure ends [`Self::wait_until_unreachable`].
@@ -199,16 +194,13 @@ impl Database {
         let _ = self.is_unreachable.subscribe().wait_for(|is_unreachable| *is_unreachable).await;
     }
 
-    /// Shows that this replica still runs the write of the server process `pid`, until the result is dropped.
-    pub fn start_writer_heartbeats(&self, pid: i32) -> JoinSet<()> {
-        let (pool, mut task) = (self.heartbeat_pool.clone(), JoinSet::new());
-        task.spawn(async move {
-            loop {
-                tokio::time::sleep(STALL_CHECK_INTERVAL).await;
-                let _ = sqlx::query(SEND_WRITER_HEARTBEAT).bind(pid).execute(&pool).await;
-            }
-        });
-        task
+    /// The caller has a connection, and holds the result while it runs a statement that writes.
+    pub async fn wait_for_write_turn(&self) -> Option<MutexGuard<'_, ()>> {
+        if self.is_sqlite { Some(self.write_turn.lock().await) } else { None }
+    }
+
+    pub async fn acquire_writer(&self) -> Result<(PoolConnection<Any>, Option<MutexGuard<'_, ()>>), Error> {
+        Ok((self.pool.acquire().await?, self.wait_for_write_turn().await))
     }
 
     /// Fails if `connection` leads to a server that may lack committed writes without having lost them.
@@ -216,38 +208,11 @@ impl Database {
         if self.is_sqlite { Ok(()) } else { Ok(self.primary.check_connection(connection).await?) }
     }
 
-    /// Runs `task`, and meanwhile rolls back the write of any replica that holds the lock and has been silent for 1 s.
-    /// That write was not confirmed, so its caller repeats it.
-    pub async fn preempt_stalled_writers<T>(&self, task: impl Future<Output = T>) -> T {
-        self.preempt_writers_after(URGENT_STALL_TIMEOUT, task).await
-    }
-
-    /// Like [`Self::preempt_stalled_writers`], for writes that have been silent for `stall_timeout`.
-    pub async fn preempt_writers_after<T>(&self, stall_timeout: Duration, task: impl Future<Output = T>) -> T {
-        let terminate_writers = async {
-            loop {
-                tokio::time::sleep(STALL_CHECK_INTERVAL).await;
-                let query = sqlx::query(TERMINATE_STALLED_WRITER).bind(stall_timeout.as_secs_f64());
-                if let Ok(Some(_)) = query.fetch_optional(&self.preemption_pool).await {
-                    tracing::warn!(event = "stalled_write_terminated");
-                }
-            }
-        };
-        tokio::select! {
-            result = task => result,
-            never = terminate_writers, if !self.is_sqlite => never,
-        }
-    }
-
-    /// Returns a consistent copy of a SQLite database. Its unused tokens are expired, because they may be used
-    /// between the backup and its restoration.
+    /// Returns a consistent copy of a SQLite database.
     pub async fn create_backup(&self, state_directory: &StateDirectory) -> Result<Vec<u8>, Error> {
         let file = tempfile::NamedTempFile::new_in(state_directory.path())
             .map_err(Error::from_io("cannot create the backup"))?;
-        let mut copy = prepare_sqlite_file(file.path())?.connect().await?;
         sqlx::query("VACUUM INTO $1").bind(file.path().to_string_lossy().as_ref()).execute(&self.pool).await?;
-        sqlx::query("UPDATE invitations SET expires_at = 0").execute(&mut copy).await?;
-        sqlx::Connection::close(copy).await?;
         tokio::fs::read(file.path()).await.map_err(Error::from_io("cannot read the backup"))
     }
 }
@@ -272,7 +237,8 @@ pub(crate) fn prepare_sqlite_file(path: &Path) -> Result<AnyConnectOptions, Erro
     Ok(AnyConnectOptions::from_url(&SqliteConnectOptions::new().filename(path).to_url_lossy())?)
 }
 
-/// Inserts `rows` into `columns` of `table`, replacing rows with the same first column.
+/// Inserts `rows` into `columns` of `table`, replacing rows with the same key. The first element lists the
+/// key's columns.
 pub(crate) async fn upsert_rows<T: Sync>(
     connection: &mut AnyConnection,
     table: &'static str,
@@ -280,10 +246,11 @@ pub(crate) async fn upsert_rows<T: Sync>(
     rows: &[T],
     bind_row: impl for<'q> Fn(Query<'q>, &T) -> Query<'q>,
 ) -> Result<(), Error> {
-    let assignments: Vec<_> = columns.iter().map(|column| format!("{column} = excluded.{column}")).collect();
+    let column_count = columns.join(",").split(',').count();
+    let assignments: Vec<_> = columns[1..].iter().map(|column| format!("{column} = excluded.{column}")).collect();
     for batch in rows.chunks(BATCH_SIZE) {
         let tuples: Vec<_> =
-            (0..batch.len()).map(|index| format_parameters(index * columns.len(), columns.len())).collect();
+            (0..batch.len()).map(|index| format_parameters(index * column_count, column_count)).collect();
         let statement = format!(
             "INSERT INTO {table} ({}) VALUES {} ON CONFLICT ({}) DO UPDATE SET {}",
             columns.join(", "),
@@ -291,44 +258,23 @@ pub(crate) async fn upsert_rows<T: Sync>(
             columns[0],
             assignments.join(", ")
         );
-        batch.iter().fold(sqlx::query(AssertSqlSafe(statement)), &bind_row).execute(&mut *connection).await?;
+        let query = sqlx::query(AssertSqlSafe(statement)).persistent(batch.len() == 1);
+        batch.iter().fold(query, &bind_row).execute(&mut *connection).await?;
     }
     Ok(())
 }
 
-/// Selects the rows of `table` with the given names, or all rows.
 pub(crate) async fn select_rows<T>(
     connection: &mut AnyConnection,
     table: &'static str,
-    names: Option<&[Name]>,
     parse_row: fn(&AnyRow) -> Result<T, Error>,
 ) -> Result<Vec<T>, Error> {
-    let Some(names) = names else {
-        let rows = sqlx::query(AssertSqlSafe(format!("SELECT * FROM {table}"))).fetch_all(connection).await?;
-        return rows.iter().map(parse_row).collect();
-    };
-    let mut records = Vec::new();
-    for batch in names.chunks(BATCH_SIZE) {
-        let statement = format!("SELECT * FROM {table} WHERE name IN {}", format_parameters(0, batch.len()));
-        let query = batch.iter().fold(sqlx::query(AssertSqlSafe(statement)), |query, name| query.bind(name.as_str()));
-        for row in query.fetch_all(&mut *connection).await? {
-            records.push(parse_row(&row)?);
-        }
-    }
-    Ok(records)
-}
-
-pub(crate) async fn delete_rows(
-    connection: &mut AnyConnection,
-    table: &'static str,
-    names: &[Name],
-) -> Result<(), Error> {
-    for batch in names.chunks(BATCH_SIZE) {
-        let statement = format!("DELETE FROM {table} WHERE name IN {}", format_parameters(0, batch.len()));
-        let query = batch.iter().fold(sqlx::query(AssertSqlSafe(statement)), |query, name| query.bind(name.as_str()));
-        query.execute(&mut *connection).await?;
-    }
-    Ok(())
+    sqlx::query(AssertSqlSafe(format!("SELECT * FROM {table}")))
+        .fetch_all(connection)
+        .await?
+        .iter()
+        .map(parse_row)
+        .collect()
 }
 
 pub(crate) fn format_parameters(offset: usize, count: usize) -> String {

@@ -1,27 +1,23 @@
 //! Issues credentials: for a token, for an older credential, or in bulk for local tools.
 
-use std::{collections::BTreeMap, num::NonZero, sync::Arc, thread, time::Duration};
+use std::{collections::HashSet, num::NonZero, sync::Arc, thread, time::Duration};
 
 use aws_lc_rs::constant_time::verify_slices_are_equal;
 use weir_directory::{
-    AdmissionError, Authority, Credential, EnrollmentRecord, Identity, IdentityOverride, Name, NodeKeys, PublicKeys,
+    AdmissionError, Credential, GroupId, Identity, IdentityOverride, Name, NodeKeys, PublicKeys, Role,
     SignedCredential, UnixSeconds,
 };
 use weir_enrollment::{
     Token,
-    api::{EnrollRequest, Grant, Refusal},
+    api::{EnrollRequest, Refusal},
 };
 
 use crate::{
-    controller::{CONTROLLER_ACTOR, Controller, LOCAL_ACTOR},
-    edit_versions::Field,
-    error::Error,
-    identities::Invitee,
-    records::{
-        ADMIN_GROUPS, Enrollment, Invitation, Kind, Record, Subject, load_record, load_records, save_enrollments,
-    },
-    snapshot::Snapshot,
-    transaction::Transaction,
+    account::{Account, Device, Invitation, Kind},
+    controller::{Controller, LOCAL_ACTOR},
+    error::{Error, refuse_input},
+    identities::{Invitee, check_group_count},
+    transaction::{Transaction, WriteMode},
 };
 
 /// A name in the topology becomes a relay or a connector, and any other name a client.
@@ -31,20 +27,17 @@ pub struct MintRequest {
     pub groups: Vec<Name>,
 }
 
-#[derive(Clone)]
-pub(crate) enum CredentialRequest {
-    Enrollment(EnrollRequest),
-    /// The credential has a valid signature, and the caller holds its key.
-    Renewal(SignedCredential),
-}
-
-impl CredentialRequest {
-    fn get_name(&self) -> &Name {
-        match self {
-            Self::Enrollment(request) => &request.name,
-            Self::Renewal(signed) => &signed.credential.name,
-        }
-    }
+/// A device to add to an account.
+pub(crate) struct NewDevice<'a> {
+    pub kind: Kind,
+    /// With `None` the account keeps its groups.
+    pub groups: Option<Vec<GroupId>>,
+    /// The device that it replaces, if there is one of that name. With `None` it replaces all.
+    pub name: Option<&'a Name>,
+    pub generation: u64,
+    pub keys: PublicKeys,
+    /// Older credentials of the account may exist, even if the log lists none.
+    pub is_replacement: bool,
 }
 
 impl Controller {
@@ -55,231 +48,219 @@ impl Controller {
             let keys = NodeKeys::generate(&mut rand::rng());
             (keys.public_keys(), keys)
         };
-        let key_pairs = map_in_parallel(&requests, generate_keys);
-        let invitees: Vec<_> =
-            requests.into_iter().map(|MintRequest { name, groups }| Invitee { name, groups, line: None }).collect();
-
-        let mut transaction = self.begin_transaction(LOCAL_ACTOR).await?;
-        let records = transaction.load_distinct_records(&invitees).await?;
-        let mut enrollments = Vec::new();
-        for (invitee, (keys, _)) in invitees.iter().zip(&key_pairs) {
-            let record = records.get(&invitee.name);
-            let subject = transaction.create_subject(invitee, record)?;
-            enrollments.push(transaction.start_generation(subject, *keys, record));
+        let (key_pairs, mut names) = (map_in_parallel(&requests, generate_keys), HashSet::new());
+        if let Some(MintRequest { name, .. }) = requests.iter().find(|request| !names.insert(&request.name)) {
+            return Err(refuse_input(None, format!("duplicate name {name:?}")).into());
         }
-        save_enrollments(transaction.connection(), &enrollments).await?;
-        let (issued_at, authority) = (transaction.now, transaction.authority.clone());
-        transaction.commit().await?;
-
-        let credentials =
-            map_in_parallel(&enrollments, |enrollment| sign_credential(&authority, enrollment, issued_at));
-        let create_identity = |(signed_credential, (_, keys)): (Result<_, Error>, _)| {
-            let (chain, controllers) = (authority.chain().clone(), authority.controllers.clone());
-            Ok(Identity { keys, signed_credential: signed_credential?, chain, controllers })
+        let enroll_all = |transaction: &mut Transaction<'_>| {
+            let enroll = |(MintRequest { name, groups }, (keys, _)): (&MintRequest, &(PublicKeys, _))| {
+                let invitee = Invitee { name: name.clone(), groups: groups.clone(), line: None };
+                let (kind, groups) = transaction.resolve_invitee(&invitee).map_err(|it| refuse_input(None, it))?;
+                let generation = transaction.create_generation(name);
+                let device = NewDevice {
+                    kind,
+                    groups: Some(groups),
+                    name: None,
+                    generation,
+                    keys: *keys,
+                    is_replacement: false,
+                };
+                transaction.add_device(name, device);
+                Ok(transaction.create_credential(name, generation)?)
+            };
+            requests.iter().zip(&key_pairs).map(enroll).collect::<Result<Vec<_>, Error>>()
         };
-        credentials.into_iter().zip(key_pairs).map(create_identity).collect()
+        let (credentials, snapshot) = self.write(LOCAL_ACTOR, WriteMode::Command, enroll_all).await?;
+        let authority = &snapshot.authority;
+        let credentials = map_in_parallel(&credentials, |credential| authority.sign_credential(credential.clone()));
+        let create_identity = |(signed_credential, (_, keys))| {
+            let (chain, controllers) = (authority.chain().clone(), authority.controllers.clone());
+            Identity { keys, signed_credential, chain, controllers }
+        };
+        Ok(credentials.into_iter().zip(key_pairs).map(create_identity).collect())
     }
 
     /// Checks a token's secret without the write lock, so that a caller who has no token cannot hold up writes.
     pub(crate) async fn check_token(&self, request: &EnrollRequest) -> Result<(), Error> {
-        let record = load_record(&mut *self.database.pool.acquire().await?, &request.name).await?;
-        Ok(check_secret(&record, &request.secret).map(drop)?)
-    }
-
-    /// Returns a grant without a directory, or a refusal, for each of `requests`.
-    pub(crate) async fn enroll_batch(
-        &self,
-        requests: &[CredentialRequest],
-    ) -> Result<(Vec<Result<Grant, Error>>, Arc<Snapshot>), Error> {
-        let mut transaction = self.begin_transaction(CONTROLLER_ACTOR).await?;
-        let names: Vec<_> = requests.iter().map(|request| request.get_name().clone()).collect();
-        let mut records = load_records(transaction.connection(), Some(&names)).await?;
-        let (mut enrollments, mut results) = (BTreeMap::new(), Vec::new());
-        for (request, name) in requests.iter().zip(&names) {
-            let record = records.entry(name.clone()).or_default();
-            transaction.actor = name.to_string();
-            let result = match request {
-                CredentialRequest::Enrollment(request) => transaction.redeem_token(request, record).await,
-                CredentialRequest::Renewal(signed) => transaction.renew_credential(signed, record),
-            };
-            results.push(match result {
-                Err(Error::Refused(refusal)) => Err(refusal.into()),
-                result => {
-                    if let CredentialRequest::Renewal(signed) = request {
-                        transaction.record_late_renewal(signed, record).await?;
-                    }
-                    let enrollment = record.enrollment.insert(result?);
-                    enrollments.insert(name, enrollment.clone());
-                    transaction.create_grant(enrollment)
-                }
-            });
+        let check_secret =
+            || find_invitation(self.get_snapshot().get_account(&request.name), &request.secret).map(drop);
+        if check_secret().is_err() {
+            self.wait_for_startup().await?;
+            self.refresh_snapshot().await?;
         }
-        save_enrollments(transaction.connection(), &enrollments.into_values().collect::<Vec<_>>()).await?;
-        Ok((results, transaction.commit().await?))
+        Ok(check_secret()?)
     }
 }
 
 impl Transaction<'_> {
-    fn renew_credential(&mut self, signed: &SignedCredential, record: &Record) -> Result<Enrollment, Error> {
+    /// `signed` has a valid signature, and the caller holds its key.
+    pub fn renew_credential(&mut self, signed: &SignedCredential) -> Result<Credential, Refusal> {
         if let Err(error @ AdmissionError::Revoked) = self.base.directory.check_revocation(signed) {
             return Err(error.into());
         }
-        let Credential { name, role, keys, groups, generation, expires_at, .. } = Credential::clone(&signed.credential);
-        let subject = Subject { name: name.clone(), kind: role.into(), groups, generation };
-        let presented = Enrollment { subject, keys, key_index: signed.key_index, expires_at };
-        let stored = check_enrollment(&self.base, &presented, record)?;
-        // Without relays nothing has vouched for the revocations, and this credential shows that history is missing.
-        if stored.is_none() && self.base.directory.enrolled_relays().next().is_none() {
-            return Err(Refusal::CatchingUp { reported_count: 0, relay_count: 0 }.into());
+        let Credential { name, role, keys, generation, expires_at, .. } = &*signed.credential;
+        if *role != Role::Client && self.base.directory.get_node(name.as_str()) != Some((*role, *keys)) {
+            return Err(AdmissionError::NotListed.into());
         }
-        let enrollment = self.extend_enrollment(Enrollment { expires_at, ..stored.unwrap_or(&presented).clone() })?;
-        if stored.is_none() {
-            self.record_audit("recover", name.as_str(), "enrollment restored from its credential");
+        let account = self.get_account(name).filter(|account| account.kind == Kind::from(*role));
+        match account.and_then(|account| account.find_device(*generation)?.keys) {
+            Some(stored_keys) if stored_keys == *keys => {}
+            Some(_) if *role == Role::Client => return Err(AdmissionError::Revoked.into()),
+            _ => self.record_device_keys(signed)?,
         }
-        Ok(enrollment)
+        self.extend_credential(name, *generation, *expires_at)
     }
 
-    async fn redeem_token(&mut self, request: &EnrollRequest, record: &Record) -> Result<Enrollment, Error> {
-        let EnrollRequest { name, secret, keys } = request;
-        let invitation = check_secret(record, secret)?;
-        let subject = invitation.subject.clone();
-        let topology_kind = Kind::find_in_topology(self.contents(), name.as_str());
-        if subject.is_revoked(self.contents()) || topology_kind.unwrap_or(Kind::Technician) != subject.kind {
-            return Err(Refusal::InvalidToken.into());
+    /// Records the device of a credential that only a directory shows, or that an earlier release's restoration lost.
+    fn record_device_keys(&mut self, signed: &SignedCredential) -> Result<(), Refusal> {
+        let credential @ Credential { name, role, keys, generation, expires_at, .. } = &*signed.credential;
+        let previous = self.get_account(name).cloned();
+        let is_unrecorded = |it: &Device| it.keys.is_none() && it.generation == *generation;
+        let is_shown = *role != Role::Client || previous.iter().flat_map(|it| &it.devices).any(is_unrecorded);
+        // A staff list that lacks the name would have revoked it, had it been known.
+        let is_possible = *generation < self.marks.import.version
+            && previous.as_ref().map_or(self.marks.staff_version == 0, |account| {
+                account.get_active_kind() == Some(Kind::Technician)
+                    && account.devices.iter().all(|it| it.generation < *generation)
+            });
+        if !is_shown && !is_possible {
+            return Err(Refusal::EnrollmentLost);
         }
-        Ok(match &record.enrollment {
-            // The node that used the token is retrying after a lost reply.
-            Some(used) if used.subject.generation == subject.generation && used.keys == *keys => {
-                if self.now >= invitation.expires_at.max(used.expires_at) {
-                    return Err(Refusal::TokenExpired.into());
-                }
-                self.extend_enrollment(used.clone())?
-            }
-            Some(used) if used.subject.generation >= subject.generation => return Err(Refusal::TokenUsed.into()),
-            _ if self.now >= invitation.expires_at => return Err(Refusal::TokenExpired.into()),
-            _ => {
-                let enrollment = self.start_generation(subject, *keys, Some(record));
-                // Only the directory can tell a restored database that the token is used and the credential exists.
-                match enrollment.subject.kind {
-                    Kind::Technician => self.publish_record(&enrollment),
-                    _ => self.publish_generation(&enrollment.subject),
-                }
-                self.record_edit(Field::Enrollment(name));
-                enrollment
-            }
-        })
+        // A retired key may be stolen, so its signature counts only where the directory confirms the keys.
+        let is_confirmed = *role != Role::Client
+            || self.contents.has_record(&self.key_file.derive_record_key(), name, *generation, keys);
+        if signed.key_index < self.authority.oldest_key_index && !is_confirmed {
+            return Err(AdmissionError::RetiredKey.into());
+        }
+        let mut account = previous.unwrap_or_else(|| Account::new((*role).into()));
+        if !is_shown {
+            account.groups = self.base.directory.get_groups(credential).to_vec();
+        }
+        let device = Device::create_unrecorded(*generation, Some(*keys));
+        account.devices.retain(|it| it.name != device.name && !is_unrecorded(it));
+        account.devices.push(Device { key_index: signed.key_index, expires_at: *expires_at, ..device });
+        self.accounts.insert(name.clone(), Arc::new(account));
+        self.record_audit("recover", name.as_str(), "enrollment restored from its credential");
+        Ok(())
     }
 
-    /// Enrolls a new generation, and revokes the older ones unless it is known to be the name's first.
-    pub fn start_generation(&mut self, subject: Subject, keys: PublicKeys, record: Option<&Record>) -> Enrollment {
-        let name = &subject.name;
-        let is_replacement = record.is_some_and(|record| record.enrollment.is_some())
-            || self.contents().get_minimum_generation(name.as_str()) > 0;
-        let published = self.contents().identities.get(name.as_str());
-        let (is_published, previous_groups) = (published.is_some(), record.and_then(|it| it.get_groups(published)));
-        if previous_groups.is_some_and(|groups| groups != subject.groups) {
-            self.record_edit(Field::Memberships(name));
+    pub fn redeem_token(
+        &mut self,
+        EnrollRequest { name, secret, keys }: &EnrollRequest,
+    ) -> Result<Credential, Refusal> {
+        let (account, invitation) = find_invitation(self.get_account(name), secret)?;
+        let (kind, invitation) = (account.kind, invitation.clone());
+        if Kind::find_in_topology(&self.contents, name.as_str()).unwrap_or(Kind::Technician) != kind {
+            return Err(Refusal::InvalidToken);
         }
-        let is_requested = record.and_then(|it| it.invitation.as_ref()).is_some_and(|row| row.is_replacement);
-        if is_replacement || is_published || is_requested || self.restoration.is_recent(self.now) {
-            self.publish_generation(&subject);
+        if let Some(generation) = invitation.used_generation {
+            // The node that used the token may be retrying after a lost reply.
+            let device =
+                account.find_device(generation).filter(|it| it.keys == Some(*keys)).ok_or(Refusal::TokenUsed)?;
+            if self.now >= invitation.expires_at.max(device.expires_at) {
+                return Err(Refusal::TokenExpired);
+            }
+            return self.extend_credential(name, generation, device.expires_at);
+        }
+        if self.now >= invitation.expires_at {
+            return Err(Refusal::TokenExpired);
+        }
+        check_group_count(invitation.groups.as_ref().map_or(0, |groups| groups.len() + account.grants.len()))
+            .map_err(|it| refuse_input(None, it))?;
+        let Invitation { device, groups, is_replacement, secret_hash, .. } = invitation;
+        let generation = self.create_generation(name);
+        self.add_device(
+            name,
+            NewDevice { kind, groups, name: device.as_ref(), generation, keys: *keys, is_replacement },
+        );
+        let account = Arc::make_mut(self.accounts.get_mut(name).expect("the account has just got a device"));
+        for invitation in account.invitations.iter_mut().filter(|it| it.secret_hash == secret_hash) {
+            (invitation.used_generation, invitation.groups) = (Some(generation), None);
+        }
+        self.create_credential(name, generation)
+    }
+
+    /// A name's first enrollment leaves the directory unchanged, unless it is a node's.
+    pub fn add_device(&mut self, name: &Name, device: NewDevice<'_>) {
+        let NewDevice { kind, groups, name: device_name, generation, keys, is_replacement } = device;
+        let mut account = self.get_account(name).cloned().unwrap_or_else(|| Account::new(kind));
+        let is_replaced = |device: &mut Device| device_name.is_none_or(|name| device.name == *name);
+        let replaced: Vec<_> = account.devices.extract_if(.., is_replaced).map(|it| it.generation).collect();
+        account.invitations.retain(|it| it.used_generation.is_none_or(|used| !replaced.contains(&used)));
+        let (is_alone, has_new_groups) =
+            (account.devices.is_empty(), groups.as_ref().is_some_and(|groups| *groups != account.groups));
+        (account.kind, account.is_revoked) = (kind, false);
+        if let Some(groups) = groups {
+            (account.groups, account.groups_version) = (groups, self.entry.version);
+        }
+        account.devices.push(Device {
+            name: device_name.cloned().unwrap_or_else(Device::get_default_name),
+            generation,
+            keys: Some(keys),
+            key_index: self.authority.chain().newest_index(),
+            expires_at: self.now + self.config.credential_lifetime.as_secs(),
+        });
+        let entry = self.contents.identities.get(name.as_str());
+        let has_predecessor = !replaced.is_empty() || (is_alone && entry.is_some_and(|it| it.minimum_generation > 0));
+        let needs_entry = match kind {
+            Kind::Technician => is_replacement || entry.is_some() || self.is_recent(self.marks.incomplete_at),
+            Kind::Relay | Kind::Connector => true,
+            Kind::Admin => false,
+        };
+        if is_alone && (has_predecessor || needs_entry) {
+            // With the groups, a directory shows an enrollment and not a revocation. A node has its keys for that.
+            let groups = (kind == Kind::Technician).then(|| account.get_effective_groups());
+            self.contents.identities.insert(name.clone(), IdentityOverride { minimum_generation: generation, groups });
+        } else if !is_alone {
+            replaced.iter().for_each(|generation| self.contents.revoke_device(name, *generation));
+            if has_new_groups {
+                self.publish_groups(name, &account);
+            }
         }
         self.set_node_keys(name, Some(keys));
-        self.record_audit(if is_replacement { "re-enroll" } else { "enroll" }, name.as_str(), subject.kind.as_str());
-        let expires_at = self.now + self.controller.config.credential_lifetime.as_secs();
-        Enrollment { subject, keys, key_index: self.authority.chain().newest_index(), expires_at }
+        let detail = kind.as_str().to_owned() + &device_name.map(|it| format!(", device {it}")).unwrap_or_default();
+        self.record_audit(if has_predecessor { "re-enroll" } else { "enroll" }, name.as_str(), detail);
+        self.accounts.insert(name.clone(), Arc::new(account));
     }
 
-    pub fn publish_record(&mut self, Enrollment { subject, keys, .. }: &Enrollment) {
-        let (Subject { name, groups, generation, .. }, key) = (subject, self.key_file().derive_record_key());
-        self.contents_mut().add_record(&key, &EnrollmentRecord { name, generation: *generation, keys, groups });
-    }
-
-    pub fn publish_generation(&mut self, subject: &Subject) {
-        // With the groups, a restored database can tell an enrollment from a revocation. A node has its keys for that.
-        let groups = match subject.kind {
-            Kind::Technician => Some(subject.groups.clone()),
-            Kind::Admin => Some(ADMIN_GROUPS.to_vec()),
-            Kind::Relay | Kind::Connector => None,
-        };
-        let identity = IdentityOverride { minimum_generation: subject.generation, groups };
-        self.contents_mut().identities.insert(subject.name.clone(), identity);
-    }
-
-    fn extend_enrollment(&mut self, mut enrollment: Enrollment) -> Result<Enrollment, Refusal> {
-        let config = &self.controller.config;
-        if self.now >= enrollment.expires_at.saturating_add(config.renewal_grace_period.as_secs()) {
+    /// `expires_at` is that of the device's previous credential.
+    fn extend_credential(
+        &mut self,
+        name: &Name,
+        generation: u64,
+        expires_at: UnixSeconds,
+    ) -> Result<Credential, Refusal> {
+        if self.now >= expires_at.saturating_add(self.config.renewal_grace_period.as_secs()) {
             return Err(Refusal::GracePeriodEnded);
         }
-        if self.now >= enrollment.expires_at {
+        let credential = self.create_credential(name, generation)?;
+        if self.now >= expires_at {
             // A laptop that returns after months may have changed hands.
-            let age = humantime::format_duration(Duration::from_secs(self.now - enrollment.expires_at));
-            let role = enrollment.subject.kind.to_role().ok_or(AdmissionError::WrongRole)?;
-            self.record_audit("renew-expired", enrollment.subject.name.as_str(), format!("{role}, expired for {age}"));
+            let age = humantime::format_duration(Duration::from_secs(self.now - expires_at));
+            self.record_audit("renew-expired", name.as_str(), format!("{}, expired for {age}", credential.role));
         }
-        let identity = self.contents().identities.get(enrollment.subject.name.as_str());
-        if let Some(groups) = identity.and_then(|identity| identity.groups.clone()) {
-            enrollment.subject.groups = groups;
-        }
-        let expires_at = self.now + config.credential_lifetime.as_secs();
-        Ok(Enrollment { key_index: self.authority.chain().newest_index(), expires_at, ..enrollment })
+        Ok(credential)
     }
 
-    fn create_grant(&self, enrollment: &Enrollment) -> Result<Grant, Error> {
-        Ok(Grant {
-            signed_credential: sign_credential(&self.authority, enrollment, self.now)?,
-            chain: self.authority.chain().clone(),
-            controllers: self.authority.controllers.clone(),
-            directory: None,
+    fn create_credential(&self, name: &Name, generation: u64) -> Result<Credential, Refusal> {
+        let account = self.get_account(name).ok_or(AdmissionError::NotListed)?;
+        Ok(Credential {
+            name: name.clone(),
+            role: account.kind.to_role().ok_or(AdmissionError::WrongRole)?,
+            keys: account.find_device(generation).and_then(|device| device.keys).ok_or(AdmissionError::NotListed)?,
+            groups: account.get_effective_groups(),
+            generation,
+            issued_at: self.now,
+            expires_at: self.now + self.config.credential_lifetime.as_secs(),
         })
     }
 }
 
-/// Decides whether a validly signed credential is still its name's newest. Returns the stored enrollment, or `None` if
-/// the database lacks it, as after a restoration.
-pub(crate) fn check_enrollment<'a>(
-    snapshot: &Snapshot,
-    presented: &Enrollment,
-    record: &'a Record,
-) -> Result<Option<&'a Enrollment>, AdmissionError> {
-    let (subject, contents) = (&presented.subject, &snapshot.contents);
-    let stored = record.enrollment.as_ref().filter(|stored| stored.subject.generation >= subject.generation);
-    let get_holder = |row: &Enrollment| (row.subject.kind, row.subject.generation, row.keys);
-    if subject.is_revoked(contents) || stored.is_some_and(|stored| get_holder(stored) != get_holder(presented)) {
-        return Err(AdmissionError::Revoked);
-    }
-    let listed = snapshot.directory.get_node(subject.name.as_str()).map(|(role, keys)| (Kind::from(role), keys));
-    if matches!(subject.kind, Kind::Relay | Kind::Connector) && listed != Some((subject.kind, presented.keys)) {
-        return Err(AdmissionError::NotListed);
-    }
-    // A retired key may be stolen, so its signature counts only where the database or the directory confirms the keys.
-    let is_confirmed = || {
-        stored.is_some()
-            || listed == Some((subject.kind, presented.keys))
-            || (subject.kind == Kind::Technician && snapshot.has_record(presented))
-    };
-    if presented.key_index < snapshot.authority.oldest_key_index && !is_confirmed() {
-        return Err(AdmissionError::RetiredKey);
-    }
-    Ok(stored)
-}
-
-fn check_secret<'a>(record: &'a Record, secret: &[u8]) -> Result<&'a Invitation, Refusal> {
-    let secret_hash = Token::hash_secret(secret);
-    let invitation = record.invitation.as_ref();
-    invitation
-        .filter(|row| verify_slices_are_equal(&row.secret_hash, &secret_hash).is_ok())
-        .ok_or(Refusal::InvalidToken)
-}
-
-fn sign_credential(
-    authority: &Authority,
-    enrollment: &Enrollment,
-    issued_at: UnixSeconds,
-) -> Result<SignedCredential, Error> {
-    let Enrollment { subject: Subject { name, kind, groups, generation }, keys, expires_at, .. } = enrollment.clone();
-    let role = kind.to_role().ok_or(AdmissionError::WrongRole)?;
-    Ok(authority.sign_credential(Credential { name, role, keys, groups, generation, issued_at, expires_at }))
+fn find_invitation<'a>(account: Option<&'a Account>, secret: &[u8]) -> Result<(&'a Account, &'a Invitation), Refusal> {
+    let (account, secret_hash) = (account.ok_or(Refusal::InvalidToken)?, Token::hash_secret(secret));
+    let invitation =
+        account.invitations.iter().find(|it| verify_slices_are_equal(&it.secret_hash, &secret_hash).is_ok());
+    Ok((account, invitation.ok_or(Refusal::InvalidToken)?))
 }
 
 fn map_in_parallel<T: Sync, U: Send>(items: &[T], map_item: impl Fn(&T) -> U + Copy + Send) -> Vec<U> {

@@ -1,7 +1,4 @@
-//! Commits the waiting enrollments, or the waiting renewals, together.
-//!
-//! The controller and every relay and connector hash and store each directory whole. So enrollments share one, and
-//! the time between two of them grows with the number of published names.
+//! Commits the waiting enrollments, or the waiting renewals, as one entry of the log.
 
 use std::{
     collections::VecDeque,
@@ -13,57 +10,86 @@ use tokio::{
     sync::{Mutex, oneshot},
     time::{Instant, sleep_until},
 };
-use weir_directory::{Role, SignedCredential};
-use weir_enrollment::api::{EnrollRequest, Grant};
+use weir_directory::{Credential, Name, Role, SignedCredential};
+use weir_enrollment::api::{EnrollRequest, Grant, Refusal};
 
-use crate::{controller::Controller, enrollment::CredentialRequest, error::Error, snapshot::Snapshot};
+use crate::{
+    contacts::{Contact, Contacts, save_contacts},
+    controller::{CONTROLLER_ACTOR, Controller},
+    error::Error,
+    snapshot::Snapshot,
+    transaction::{Transaction, WriteMode},
+};
 
-/// About 0.1 s of the write lock, without the directory.
 const MAX_BATCH_SIZE: usize = 1024;
-/// One second for 40,000 names.
-const INTERVAL_PER_NAME: Duration = Duration::from_micros(25);
-const MAX_INTERVAL: Duration = Duration::from_secs(5);
+/// Each entry costs a few relays a poll.
+const MIN_COMMIT_INTERVAL: Duration = Duration::from_millis(20);
+/// The lifetime of a client's credential while no relay holds its enrollment. The loss of the database could then leave
+/// no trace of the device, and so no way to find and revoke it.
+const PROVISIONAL_LIFETIME: Duration = Duration::from_secs(3600);
 
-type Reply = oneshot::Sender<(Result<Grant, Error>, Arc<Snapshot>)>;
+#[derive(Clone)]
+pub(crate) enum CredentialRequest {
+    Enrollment(EnrollRequest),
+    /// The credential has a valid signature, and the caller holds its key.
+    Renewal(SignedCredential),
+}
+
+struct Waiter {
+    request: CredentialRequest,
+    /// The caller's release.
+    version: Option<Name>,
+    reply: oneshot::Sender<(Result<Credential, Refusal>, Arc<Snapshot>)>,
+}
 
 #[derive(Default)]
 pub(crate) struct EnrollmentQueue {
-    waiting: std::sync::Mutex<VecDeque<(CredentialRequest, Reply)>>,
+    waiting: std::sync::Mutex<VecDeque<Waiter>>,
     /// Locked by the caller that commits the next batch.
     last_commit_at: Mutex<Option<Instant>>,
 }
 
 impl EnrollmentQueue {
-    pub async fn enroll_node(&self, controller: &Controller, request: EnrollRequest) -> Result<Grant, Error> {
-        let name = request.name.clone();
-        let (grant, snapshot) = self.submit_request(controller, CredentialRequest::Enrollment(request)).await?;
-        let role = grant.signed_credential.credential.role;
-        tracing::info!(event = "enrolled", %name, %role);
-        Ok(Grant { directory: Some(snapshot.directory.create_update(0, role.into())), ..grant })
-    }
-
-    pub async fn renew_node(
+    /// A client also gets what it lacks of the directory, whose `held_version` is 0 at an enrollment.
+    pub async fn issue_grant(
         &self,
         controller: &Controller,
-        signed: SignedCredential,
+        request: CredentialRequest,
         held_version: u64,
+        version: Option<Name>,
     ) -> Result<Grant, Error> {
-        let (name, role) = (signed.credential.name.clone(), signed.credential.role);
-        let (grant, snapshot) = self.submit_request(controller, CredentialRequest::Renewal(signed)).await?;
-        tracing::debug!(event = "renewed", %name);
+        let is_enrollment = matches!(request, CredentialRequest::Enrollment(_));
+        let (mut credential, snapshot) = self.submit_request(controller, request, version).await?;
+        let (name, role) = (&credential.name, credential.role);
+        if is_enrollment {
+            tracing::info!(event = "enrolled", %name, %role);
+            controller.poll_contacts.wait_for_relay(snapshot.version(), 0).await;
+        } else {
+            tracing::debug!(event = "renewed", %name);
+        }
+        if role == Role::Client && credential.generation > controller.poll_contacts.get_replicated_version() {
+            credential.expires_at = credential.expires_at.min(credential.issued_at + PROVISIONAL_LIFETIME.as_secs());
+        }
         // Other roles poll. A client can ask only the relays in its cache, which may be lost or outdated.
-        let is_behind = role == Role::Client && held_version < snapshot.directory.version();
-        Ok(Grant { directory: is_behind.then(|| snapshot.directory.create_update(held_version, role.into())), ..grant })
+        let is_behind = (is_enrollment || role == Role::Client) && held_version < snapshot.directory.version();
+        Ok(Grant {
+            signed_credential: snapshot.authority.sign_credential(credential),
+            chain: snapshot.authority.chain().clone(),
+            controllers: snapshot.authority.controllers.clone(),
+            directory: is_behind.then(|| snapshot.directory.create_update(held_version, role.into())),
+        })
     }
 
     async fn submit_request(
         &self,
         controller: &Controller,
         request: CredentialRequest,
-    ) -> Result<(Grant, Arc<Snapshot>), Error> {
+        version: Option<Name>,
+    ) -> Result<(Credential, Arc<Snapshot>), Error> {
         let (result, snapshot) = loop {
-            let (sender, mut receiver) = oneshot::channel();
-            self.waiting.lock().unwrap_or_else(PoisonError::into_inner).push_back((request.clone(), sender));
+            let (reply, mut receiver) = oneshot::channel();
+            let waiter = Waiter { request: request.clone(), version: version.clone(), reply };
+            self.waiting.lock().unwrap_or_else(PoisonError::into_inner).push_back(waiter);
             let reply = loop {
                 tokio::select! {
                     biased;
@@ -80,22 +106,47 @@ impl EnrollmentQueue {
     }
 
     async fn commit_batch(&self, controller: &Controller, last_commit_at: &mut Option<Instant>) -> Result<(), Error> {
-        if let Some(time) = *last_commit_at {
-            let name_count = controller.get_snapshot().contents.identities.iter().count();
-            sleep_until(time + INTERVAL_PER_NAME.saturating_mul(name_count as u32).min(MAX_INTERVAL)).await;
-        }
-        let (requests, replies): (Vec<_>, Vec<_>) = {
+        let resume_at = *controller.enrollments_resume_at.borrow();
+        sleep_until(last_commit_at.map_or(resume_at, |time| resume_at.max(time + MIN_COMMIT_INTERVAL))).await;
+        let batch: Vec<_> = {
             let mut waiting = self.waiting.lock().unwrap_or_else(PoisonError::into_inner);
-            waiting.retain(|(_, reply)| !reply.is_closed());
+            waiting.retain(|waiter| !waiter.reply.is_closed());
             let count = waiting.len().min(MAX_BATCH_SIZE);
-            waiting.drain(..count).unzip()
+            waiting.drain(..count).collect()
         };
-        let (results, snapshot) = controller.enroll_batch(&requests).await?;
-        // A renewal signs no directory.
-        *last_commit_at = matches!(requests.first(), Some(CredentialRequest::Enrollment(_))).then(Instant::now);
-        for (reply, result) in replies.into_iter().zip(results) {
-            let _ = reply.send((result, snapshot.clone()));
+        *last_commit_at = Some(Instant::now());
+        let issue_all = |transaction: &mut Transaction<'_>| {
+            Ok(batch.iter().map(|waiter| transaction.issue_credential(&waiter.request)).collect::<Vec<_>>())
+        };
+        let (results, snapshot) = controller.write(CONTROLLER_ACTOR, WriteMode::Enrollment, issue_all).await?;
+        let mut contacts = Contacts::new();
+        for (waiter, credential) in
+            batch.iter().zip(&results).filter_map(|(it, result)| Some((it, result.as_ref().ok()?)))
+        {
+            let &Credential { generation, issued_at: received_at, expires_at, .. } = credential;
+            let (version, key_index) = (waiter.version.clone(), snapshot.authority.chain().newest_index());
+            contacts
+                .insert((credential.name.clone(), generation), Contact { received_at, version, key_index, expires_at });
+        }
+        save_contacts(&controller.database, &contacts).await?;
+        for (waiter, result) in batch.into_iter().zip(results) {
+            let _ = waiter.reply.send((result, snapshot.clone()));
         }
         Ok(())
+    }
+}
+
+impl Transaction<'_> {
+    fn issue_credential(&mut self, request: &CredentialRequest) -> Result<Credential, Refusal> {
+        match request {
+            CredentialRequest::Enrollment(request) => {
+                self.actor = request.name.to_string();
+                self.redeem_token(request)
+            }
+            CredentialRequest::Renewal(signed) => {
+                self.actor = signed.credential.name.to_string();
+                self.renew_credential(signed)
+            }
+        }
     }
 }

@@ -5,7 +5,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use weir_directory::{AdmissionError, DirectoryError, StoreError};
+use weir_directory::{AdmissionError, DirectoryError, StoreError, UnknownRecordError};
 use weir_enrollment::api::{LineError, Refusal};
 
 #[derive(Debug, thiserror::Error)]
@@ -46,6 +46,12 @@ pub enum Error {
     Database(sqlx::Error),
     #[error("the database holds a malformed {0}")]
     MalformedRecord(&'static str),
+    #[error(
+        "block {sequence} of the log in the database {cause}; restore a backup, or start from an empty database with `weir admin recover`"
+    )]
+    InvalidLog { sequence: u64, cause: &'static str },
+    #[error("the log is from a later release: {0}")]
+    UpgradeRequired(#[from] UnknownRecordError),
     #[error("{operation}: {error}")]
     Io { operation: String, error: io::Error },
     #[error(transparent)]

@@ -14,10 +14,10 @@ use weir_enrollment::{
 };
 
 use crate::{
+    account::Kind,
     controller::Controller,
     database::{get_encoded, get_unsigned, select_rows, upsert_rows},
     error::Error,
-    records::Kind,
 };
 
 /// Seconds without a report after which a node counts as offline.
@@ -128,7 +128,7 @@ impl Controller {
             return Err(AdmissionError::NotListed.into());
         }
         let sessions = request.sessions.map(|sessions| ("session_reports", encode(&sessions)));
-        let mut connection = self.database.pool.acquire().await?;
+        let (mut connection, _turn) = self.database.acquire_writer().await?;
         for (table, report) in sessions.into_iter().chain([("node_reports", encode(&request.state))]) {
             upsert_rows(&mut connection, table, &["name", "received_at", "report"], &[report], |query, report| {
                 query.bind(credential.name.as_str()).bind(get_unix_seconds() as i64).bind(report)
@@ -178,7 +178,7 @@ impl Controller {
             let (name, received_at) = (row.try_get::<String, _>("name")?, get_unsigned(row, "received_at")?);
             Ok(name.parse().ok().zip(get_encoded(row, "report").ok().map(|report| (received_at, report))))
         };
-        let rows = select_rows(&mut *self.database.pool.acquire().await?, table, None, parse_row).await?;
+        let rows = select_rows(&mut *self.database.pool.acquire().await?, table, parse_row).await?;
         Ok(rows.into_iter().flatten().collect())
     }
 }

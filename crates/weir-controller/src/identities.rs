@@ -1,9 +1,6 @@
-//! What an admin does to identities: regroup, revoke and list.
+//! What an admin does to accounts and their devices: regroup, grant, revoke and list.
 
-use std::{
-    collections::{BTreeMap, HashMap},
-    time::Duration,
-};
+use std::{collections::HashMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use weir_directory::{Contents, GroupId, IdentityOverride, Name, PublicKeys, UnixSeconds};
@@ -13,11 +10,12 @@ use weir_enrollment::{
 };
 
 use crate::{
+    account::{Account, AdminRole, Device, Grant, Invitation, Kind, UNKNOWN_GROUPS},
+    contacts::{Contacts, load_contacts},
     controller::Controller,
-    edit_versions::Field,
     error::{Error, refuse_input},
-    records::{Invitation, Kind, Record, Restoration, Subject, load_records, save_records},
-    transaction::{Transaction, create_serial_number},
+    snapshot::Snapshot,
+    transaction::Transaction,
 };
 
 /// The most groups that one technician can be in. It keeps a credential within `MAX_CREDENTIAL_SIZE`.
@@ -39,43 +37,18 @@ pub struct Roster {
     pub errors: Vec<LineError>,
 }
 
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct InviteRequest {
-    pub roster: Roster,
-    pub lifetime: Option<Duration>,
-    /// Includes names that have a valid, unused token.
-    pub allow_reissue: bool,
-    /// Includes names that have enrolled or are revoked.
-    pub allow_reenrollment: bool,
-}
-
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct IssuedToken {
-    pub name: Name,
-    pub kind: Kind,
-    pub groups: Vec<Name>,
-    pub expires_at: UnixSeconds,
-    pub token: String,
-}
-
-#[derive(Debug, Clone, Default, Serialize, Deserialize)]
-pub struct InviteReply {
-    pub tokens: Vec<IssuedToken>,
-    /// Names that got no token, because they have a valid one, have enrolled or are revoked.
-    pub skipped: Vec<Name>,
-}
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+/// From best to worst. An account has the best state of its devices.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum IdentityState {
-    NotInvited,
+    Enrolled,
+    /// A restoration may have lost the device's enrollment or renewal. Its next renewal tells.
+    Unknown,
+    Expired,
     Invited,
     TokenExpired,
-    Enrolled,
-    Expired,
+    NotInvited,
     Revoked,
-    /// The name may have enrolled in the writes that a restoration lost. Its next renewal tells.
-    Unknown,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -83,155 +56,298 @@ pub struct IdentitySummary {
     pub name: Name,
     pub kind: Kind,
     pub state: IdentityState,
+    /// They include those of `grants`.
     pub groups: Vec<Name>,
-    /// Of the credential, or of the token until it is used.
+    /// Of the latest credential, or of the token until it is used.
     pub expires_at: Option<UnixSeconds>,
-    /// The signing key of the newest credential.
+    /// The oldest signing key among its devices' credentials.
+    pub key_index: Option<u32>,
+    pub device_count: usize,
+    pub role: Option<AdminRole>,
+    pub grants: Vec<GrantSummary>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GrantSummary {
+    pub group: Name,
+    pub expires_at: UnixSeconds,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeviceSummary {
+    pub name: Name,
+    pub device: Name,
+    pub kind: Kind,
+    pub state: IdentityState,
+    pub enrolled_at: Option<UnixSeconds>,
+    /// Of its latest enrollment or renewal.
+    pub last_contact_at: Option<UnixSeconds>,
+    /// The release that it ran then.
+    pub version: Option<Name>,
+    pub expires_at: Option<UnixSeconds>,
     pub key_index: Option<u32>,
 }
 
+/// The accounts and their devices' contacts at one time.
+pub(crate) struct Inventory {
+    snapshot: Arc<Snapshot>,
+    contacts: Contacts,
+    now: UnixSeconds,
+    is_restoration_recent: bool,
+}
+
 impl Controller {
-    pub(crate) async fn load_restoration(&self) -> Result<Restoration, Error> {
-        Restoration::new(&sqlx::query("SELECT * FROM network").fetch_one(&self.database.pool).await?, &self.config)
+    /// With `name`, it can describe only that account.
+    pub(crate) async fn load_inventory(&self, name: Option<&Name>) -> Result<Inventory, Error> {
+        let (snapshot, now) = (self.get_snapshot(), get_unix_seconds());
+        let contacts = load_contacts(&mut *self.database.pool.acquire().await?, name).await?;
+        let restored_at = snapshot.marks.restored_at;
+        let is_restoration_recent = restored_at > 0 && now < restored_at + self.config.credential_lifetime.as_secs();
+        Ok(Inventory { snapshot, contacts, now, is_restoration_recent })
     }
 
     /// In name order.
     pub(crate) async fn list_identities(&self) -> Result<Vec<IdentitySummary>, Error> {
-        let restoration = self.load_restoration().await?;
-        let records = load_records(&mut *self.database.pool.acquire().await?, None).await?;
-        Ok(summarize_identities(&records, &self.get_snapshot().contents, restoration, get_unix_seconds()))
+        Ok(self.load_inventory(None).await?.list_identities(None))
+    }
+}
+
+impl Inventory {
+    /// In name order. It includes the relays and connectors that have not been invited.
+    pub fn list_identities(&self, name: Option<&Name>) -> Vec<IdentitySummary> {
+        let (contents, mut accounts) = (self.snapshot.contents(), self.snapshot.accounts.clone());
+        let relays = contents.relays.iter().map(|(name, _)| (name, Kind::Relay));
+        for (name, kind) in relays.chain(contents.connectors.iter().map(|(name, _)| (name, Kind::Connector))) {
+            accounts.entry(name.clone()).or_insert_with(|| Arc::new(Account::new(kind)));
+        }
+        let group_names = GroupNames::new(contents);
+        let summarize = |(name, account): (&Name, &Arc<Account>)| self.summarize_account(name, account, &group_names);
+        match name {
+            Some(name) => accounts.get_key_value(name).map(summarize).into_iter().collect(),
+            None => accounts.iter().map(summarize).collect(),
+        }
+    }
+
+    /// It includes the devices that have an unused token.
+    pub fn list_devices(&self, name: Option<&Name>) -> Vec<DeviceSummary> {
+        let accounts = &self.snapshot.accounts;
+        let summarize = |(name, account): (&Name, &Arc<Account>)| self.summarize_devices(name, account);
+        match name {
+            Some(name) => accounts.get_key_value(name).map(summarize).unwrap_or_default(),
+            None => accounts.iter().flat_map(summarize).collect(),
+        }
+    }
+
+    fn summarize_account(&self, name: &Name, account: &Account, group_names: &GroupNames<'_>) -> IdentitySummary {
+        let devices = self.summarize_devices(name, account);
+        let best = devices.iter().min_by_key(|device| (device.state, std::cmp::Reverse(device.expires_at)));
+        let default_state = if account.is_revoked { IdentityState::Revoked } else { IdentityState::NotInvited };
+        let summarize_grant = |&Grant { group, expires_at }: &Grant| {
+            Some(GrantSummary { group: group_names.get_names(&[group]).pop()?, expires_at })
+        };
+        IdentitySummary {
+            name: name.clone(),
+            kind: account.kind,
+            state: best.map_or(default_state, |device| device.state),
+            groups: if account.is_revoked {
+                Vec::new()
+            } else {
+                group_names.get_names(&account.get_effective_groups())
+            },
+            expires_at: best.and_then(|device| device.expires_at),
+            key_index: devices.iter().filter_map(|device| device.key_index).min(),
+            device_count: account.devices.len(),
+            role: account.role,
+            grants: account.grants.iter().filter_map(summarize_grant).collect(),
+        }
+    }
+
+    fn summarize_devices(&self, name: &Name, account: &Account) -> Vec<DeviceSummary> {
+        let create_summary = |device: Name, state, expires_at: UnixSeconds| DeviceSummary {
+            name: name.clone(),
+            device,
+            kind: account.kind,
+            state,
+            enrolled_at: None,
+            last_contact_at: None,
+            version: None,
+            expires_at: Some(expires_at).filter(|time| *time > 1 && state != IdentityState::Unknown),
+            key_index: None,
+        };
+        let summarize_device = |device: &Device| {
+            let contact = self.contacts.get(&(name.clone(), device.generation));
+            let expires_at = contact.map_or(device.expires_at, |contact| contact.expires_at);
+            let state = match expires_at {
+                _ if device.keys.is_none() => IdentityState::Unknown,
+                // A directory or version 0.1.0 has recorded no expiry.
+                0 => IdentityState::Enrolled,
+                _ if expires_at > self.now => IdentityState::Enrolled,
+                _ if self.is_restoration_recent && account.kind != Kind::Admin => IdentityState::Unknown,
+                _ => IdentityState::Expired,
+            };
+            DeviceSummary {
+                enrolled_at: Some(device.generation / 1000).filter(|time| *time > 0),
+                last_contact_at: contact.map(|contact| contact.received_at),
+                version: contact.and_then(|contact| contact.version.clone()),
+                key_index: device.keys.map(|_| contact.map_or(device.key_index, |contact| contact.key_index)),
+                ..create_summary(device.name.clone(), state, expires_at)
+            }
+        };
+        let mut devices: Vec<_> = account.devices.iter().map(summarize_device).collect();
+        for invitation in account.invitations.iter().filter(|invitation| invitation.used_generation.is_none()) {
+            let device = invitation.device.clone().unwrap_or_else(Device::get_default_name);
+            let state =
+                if invitation.expires_at > self.now { IdentityState::Invited } else { IdentityState::TokenExpired };
+            if devices.iter().all(|it| it.device != device) {
+                devices.push(create_summary(device, state, invitation.expires_at));
+            }
+        }
+        devices
     }
 }
 
 impl Transaction<'_> {
-    pub async fn load_distinct_records(&mut self, invitees: &[Invitee]) -> Result<BTreeMap<Name, Record>, Error> {
-        let mut names: Vec<_> = invitees.iter().map(|invitee| invitee.name.clone()).collect();
-        names.sort_unstable();
-        if let Some([name, _]) = names.windows(2).find(|pair| pair[0] == pair[1]) {
-            return Err(refuse_input(None, format!("duplicate name {name:?}")).into());
+    /// Returns the account of an invited or enrolled technician.
+    pub fn require_technician(&self, name: &Name, line: Option<u64>) -> Result<Account, Refusal> {
+        let account = self.get_account(name).filter(|account| account.get_active_kind() == Some(Kind::Technician));
+        account.cloned().ok_or_else(|| refuse_input(line, format!("{name:?} is not an invited or enrolled technician")))
+    }
+
+    /// Sets the groups of a technician and of the name's unused tokens.
+    pub fn set_groups(&mut self, Invitee { name, groups: group_names, line }: &Invitee) -> Result<(), Refusal> {
+        let mut account = self.require_technician(name, *line)?;
+        let groups = resolve_groups(&self.contents, group_names).map_err(|it| refuse_input(*line, it))?;
+        account.set_groups(groups, self.entry.version);
+        self.record_audit("set-groups", name.as_str(), join_names(group_names));
+        self.set_memberships(name, account, *line)
+    }
+
+    /// Makes the technician a member of `group` until `expires_at`. With `None` it ends such a membership.
+    pub fn set_grant(&mut self, name: &Name, group: &Name, expires_at: Option<UnixSeconds>) -> Result<(), Refusal> {
+        let mut account = self.require_technician(name, None)?;
+        let id = resolve_groups(&self.contents, std::slice::from_ref(group)).map_err(|it| refuse_input(None, it))?[0];
+        if account.get_intended_groups().contains(&id) && expires_at.is_some() {
+            let message = format!("{name:?} is in {group:?} without a time limit; remove it with `set-groups` first");
+            return Err(refuse_input(None, message));
         }
-        load_records(self.connection(), Some(&names)).await
-    }
-
-    /// Returns the next generation of a technician, relay or connector.
-    pub fn create_subject(&self, invitee: &Invitee, record: Option<&Record>) -> Result<Subject, Refusal> {
-        let (kind, groups) =
-            resolve_invitee(self.contents(), invitee, record).map_err(|it| refuse_input(invitee.line, it))?;
-        let generation = self.create_generation(&invitee.name, record);
-        Ok(Subject { name: invitee.name.clone(), kind, groups, generation })
-    }
-
-    /// Returns a generation that is above every one issued or revoked for `name`.
-    pub fn create_generation(&self, name: &Name, record: Option<&Record>) -> u64 {
-        let issued = record.and_then(Record::get_newest_subject).map_or(0, |subject| subject.generation);
-        create_serial_number(issued.max(self.contents().get_minimum_generation(name.as_str())))
-    }
-
-    /// Gives each technician the groups that come with the name.
-    pub async fn set_groups(&mut self, technicians: &[Invitee]) -> Result<(), Error> {
-        let (mut records, mut edited) = (self.load_distinct_records(technicians).await?, Vec::new());
-        for Invitee { name, groups: group_names, line } in technicians {
-            let record = records.remove(name).unwrap_or_default();
-            if !is_active_technician(self.contents(), name, &record) {
-                return Err(refuse_input(*line, format!("{name:?} is not an invited or enrolled technician")).into());
-            }
-            let groups =
-                resolve_groups(self.contents(), group_names).map_err(|message| refuse_input(*line, message))?;
-            let has_credential = record.has_credential(self.contents().identities.get(name.as_str()));
-            let token = record.invitation.as_ref().filter(|_| !has_credential);
-            if token.is_some_and(Invitation::is_void) {
-                // A branch that is not merged yet may have marked a newer token.
-                let generation = self.create_generation(name, Some(&record));
-                self.contents_mut().clear_token_groups_mark(name, generation);
-            }
-            self.publish_groups(name, token.map(|row| row.subject.generation), &groups);
-            if record.invitation.as_ref().is_some_and(|row| row.subject.groups != groups) {
-                // A new directory exposes an old disk, on which the token would have its previous groups.
-                self.require_signature();
-            }
-            self.record_edit(Field::Memberships(name));
-            edited.push(record.with_groups(&groups));
-            self.record_audit("set-groups", name.as_str(), join_names(group_names));
+        if expires_at.is_none() && account.grants.iter().all(|grant| grant.group != id) {
+            return Err(refuse_input(None, format!("{name:?} has no grant of {group:?}")));
         }
-        save_records(self.connection(), edited).await
-    }
-
-    /// Records a change of a technician's groups in the directory, so that a restoration cannot undo it.
-    /// `token_generation` is `None` if the name has a credential.
-    pub fn publish_groups(&mut self, name: &Name, token_generation: Option<u64>, groups: &[GroupId]) {
-        let minimum_generation = self.contents().get_minimum_generation(name.as_str());
-        let identity = match token_generation {
-            // Groups beside a generation mean that it has enrolled. A reinstated name gets a new revocation below its
-            // token instead, on which a restored database forgets the groups.
-            Some(generation) if minimum_generation > 0 => {
-                let minimum_generation = generation.clamp(minimum_generation, minimum_generation + 1);
-                IdentityOverride { minimum_generation, groups: None }
-            }
-            _ => IdentityOverride { minimum_generation, groups: Some(groups.to_vec()) },
-        };
-        if let Some(generation) = self.contents().find_token_groups_mark(name) {
-            self.contents_mut().clear_token_groups_mark(name, generation);
+        account.grants.retain(|grant| grant.group != id);
+        account.grants.extend(expires_at.map(|expires_at| Grant { group: id, expires_at }));
+        match expires_at {
+            Some(time) => self.record_audit("grant", name.as_str(), format!("{group} until {}", format_time(time))),
+            None => self.record_audit("end-grant", name.as_str(), group.as_str()),
         }
-        self.contents_mut().identities.insert(name.clone(), identity);
+        self.set_memberships(name, account, None)
     }
 
-    /// Revokes every credential and token of `names`. They are all in the directory, so relays preserve them.
-    pub async fn revoke(&mut self, names: &[Name], allow_unknown: bool) -> Result<(), Error> {
-        let (records, mut outdated) = (load_records(self.connection(), Some(names)).await?, Vec::new());
-        for name in names {
-            let is_known = records.contains_key(name)
-                || Kind::find_in_topology(self.contents(), name.as_str()).is_some()
-                || self.contents().identities.get(name.as_str()).is_some();
-            if !is_known && !allow_unknown {
-                return Err(
-                    refuse_input(None, format!("no identity is named {name:?}; --force revokes it anyway")).into()
+    /// Removes the grants that have expired.
+    pub fn end_expired_grants(&mut self) {
+        let (base, now) = (self.base, self.now);
+        for (_, name) in base.grant_expiries.iter().take_while(|(expires_at, _)| *expires_at <= now) {
+            let Some(mut account) = self.get_account(name).cloned() else { continue };
+            let ended: Vec<_> = account.grants.extract_if(.., |it| it.expires_at <= now).map(|it| it.group).collect();
+            if !ended.is_empty() {
+                self.record_audit(
+                    "end-grant",
+                    name.as_str(),
+                    join_names(&GroupNames::new(base.contents()).get_names(&ended)),
                 );
+                self.publish_groups(name, &account);
+                self.accounts.insert(name.clone(), Arc::new(account));
             }
-            let minimum_generation = self.create_generation(name, records.get(name));
-            // The directory forgets the groups, so the rows must have them for a later `invite --re-enroll`.
-            outdated
-                .extend(records.get(name).and_then(|it| it.adopt_reissue_groups(&self.base, self.contents(), name)));
-            self.contents_mut().identities.insert(name.clone(), IdentityOverride { minimum_generation, groups: None });
-            self.set_node_keys(name, None);
-            self.record_edit(Field::Revocation(name));
-            self.record_audit("revoke", name.as_str(), "");
         }
-        save_records(self.connection(), outdated).await
+    }
+
+    fn set_memberships(&mut self, name: &Name, account: Account, line: Option<u64>) -> Result<(), Refusal> {
+        check_group_count(account.get_effective_groups().len()).map_err(|message| refuse_input(line, message))?;
+        if account.devices.is_empty()
+            || self.get_account(name).is_none_or(|it| it.get_effective_groups() != account.get_effective_groups())
+        {
+            self.publish_groups(name, &account);
+        }
+        self.set_account(name, account);
+        Ok(())
+    }
+
+    /// Makes nodes replace the groups in the account's credentials, if it may have any.
+    pub fn publish_groups(&mut self, name: &Name, account: &Account) {
+        let entry = self.contents.identities.get(name.as_str());
+        let oldest_generation = account.devices.iter().map(|device| device.generation).min();
+        if oldest_generation.is_some() || entry.is_some_and(|it| it.groups.is_some()) {
+            let minimum_generation = entry.map_or(0, |it| it.minimum_generation).max(oldest_generation.unwrap_or(0));
+            let entry = IdentityOverride { minimum_generation, groups: Some(account.get_effective_groups()) };
+            self.contents.identities.insert(name.clone(), entry);
+        }
+    }
+
+    /// Revokes every credential and token of `name`.
+    pub fn revoke(&mut self, name: &Name, allow_unknown: bool) -> Result<(), Refusal> {
+        let node = Kind::find_in_topology(&self.contents, name.as_str()).map(Account::new);
+        let account = self.get_account(name).cloned().or(node);
+        if account.is_none() && self.contents.identities.get(name.as_str()).is_none() && !allow_unknown {
+            return Err(refuse_input(None, format!("no identity is named {name:?}; --force revokes it anyway")));
+        }
+        let minimum_generation = self.create_generation(name);
+        self.contents.identities.insert(name.clone(), IdentityOverride { minimum_generation, groups: None });
+        if let Some(mut account) = account {
+            account.revoke(minimum_generation);
+            self.set_account(name, account);
+        }
+        self.set_node_keys(name, None);
+        self.record_audit("revoke", name.as_str(), "");
+        Ok(())
+    }
+
+    /// Revokes the credential and the token of one of a technician's devices.
+    pub fn revoke_device(&mut self, name: &Name, device_name: &Name) -> Result<(), Refusal> {
+        let mut account = self.require_technician(name, None)?;
+        let revoked: Vec<_> = account.devices.extract_if(.., |device| device.name == *device_name).collect();
+        let is_match = |it: &mut Invitation| it.device.clone().unwrap_or_else(Device::get_default_name) == *device_name;
+        if account.invitations.extract_if(.., is_match).count() + revoked.len() == 0 {
+            let message =
+                format!("{name:?} has no device named {device_name:?}; `weir admin devices {name}` lists them");
+            return Err(refuse_input(None, message));
+        }
+        revoked.iter().for_each(|device| self.contents.revoke_device(name, device.generation));
+        self.record_audit("revoke-device", name.as_str(), device_name.as_str());
+        self.set_account(name, account);
+        Ok(())
     }
 
     /// Sets the keys of a relay or connector. It does nothing for any other name.
     pub fn set_node_keys(&mut self, name: &Name, keys: Option<PublicKeys>) {
-        if let Some(relay) = self.contents().relays.get(name.as_str()).cloned() {
-            self.contents_mut().relays.insert(name.clone(), weir_directory::Relay { keys, ..relay });
-        } else if let Some(connector) = self.contents().connectors.get(name.as_str()).cloned() {
-            self.contents_mut().connectors.insert(name.clone(), weir_directory::Connector { keys, ..connector });
+        if let Some(relay) = self.contents.relays.get(name.as_str()).cloned() {
+            self.contents.relays.insert(name.clone(), weir_directory::Relay { keys, ..relay });
+        } else if let Some(connector) = self.contents.connectors.get(name.as_str()).cloned() {
+            self.contents.connectors.insert(name.clone(), weir_directory::Connector { keys, ..connector });
         }
     }
-}
 
-pub(crate) fn is_active_technician(contents: &Contents, name: &Name, record: &Record) -> bool {
-    find_active_kind(contents, name, Some(record)) == Some(Kind::Technician)
-}
-
-/// Returns the kind of an unrevoked enrollment or token. Only the directory knows one whose rows a restoration lost.
-pub(crate) fn find_active_kind(contents: &Contents, name: &Name, record: Option<&Record>) -> Option<Kind> {
-    record.and_then(|record| record.get_active_kind(contents)).or(Kind::find_in_identities(contents, name.as_str()))
-}
-
-/// A name in the topology is a relay or a connector, and any other a technician.
-pub(crate) fn resolve_invitee(
-    contents: &Contents,
-    Invitee { name, groups, .. }: &Invitee,
-    record: Option<&Record>,
-) -> Result<(Kind, Vec<GroupId>), String> {
-    let kind = Kind::find_in_topology(contents, name.as_str()).unwrap_or(Kind::Technician);
-    if find_active_kind(contents, name, record) == Some(Kind::Admin) {
-        return Err(format!("{name:?} is the name of an admin"));
+    /// Returns whether `name` is revoked. `revoke --force` leaves a name in the directory alone.
+    pub fn is_revoked(&self, name: &Name) -> bool {
+        let is_node = || Kind::find_in_topology(&self.contents, name.as_str()).is_some();
+        let has_entry = || self.contents.get_minimum_generation(name.as_str()) > 0 && !is_node();
+        self.get_account(name).map_or_else(has_entry, |account| account.is_revoked)
     }
-    if kind != Kind::Technician && !groups.is_empty() {
-        return Err(format!("{name:?} is a {}, which cannot be in groups", kind.as_str()));
+
+    /// Returns the groups that a technician's new token keeps, unless they are not known.
+    pub fn find_groups(&self, name: &Name) -> Option<&[GroupId]> {
+        self.get_account(name).map(Account::get_intended_groups).filter(|groups| *groups != UNKNOWN_GROUPS)
     }
-    Ok((kind, resolve_groups(contents, groups)?))
+
+    /// A name in the topology is a relay or a connector, and any other a technician.
+    pub fn resolve_invitee(&self, Invitee { name, groups, .. }: &Invitee) -> Result<(Kind, Vec<GroupId>), String> {
+        let kind = Kind::find_in_topology(&self.contents, name.as_str()).unwrap_or(Kind::Technician);
+        if self.get_account(name).and_then(Account::get_active_kind) == Some(Kind::Admin) {
+            return Err(format!("{name:?} is the name of an admin"));
+        }
+        if kind != Kind::Technician && !groups.is_empty() {
+            return Err(format!("{name:?} is a {}, which cannot be in groups", kind.as_str()));
+        }
+        Ok((kind, resolve_groups(&self.contents, groups)?))
+    }
 }
 
 fn resolve_groups(contents: &Contents, names: &[Name]) -> Result<Vec<GroupId>, String> {
@@ -240,14 +356,19 @@ fn resolve_groups(contents: &Contents, names: &[Name]) -> Result<Vec<GroupId>, S
     let mut groups = names.iter().map(resolve_group).collect::<Result<Vec<_>, _>>()?;
     groups.sort_unstable();
     groups.dedup();
-    if groups.len() > MAX_GROUP_COUNT {
-        return Err(format!("{} groups exceed the limit of {MAX_GROUP_COUNT}", groups.len()));
-    }
-    Ok(groups)
+    check_group_count(groups.len()).map(|()| groups)
+}
+
+pub(crate) fn check_group_count(count: usize) -> Result<(), String> {
+    if count > MAX_GROUP_COUNT { Err(format!("{count} groups exceed the limit of {MAX_GROUP_COUNT}")) } else { Ok(()) }
 }
 
 pub(crate) fn join_names(names: &[Name]) -> String {
     names.iter().map(Name::as_str).collect::<Vec<_>>().join(" ")
+}
+
+pub(crate) fn format_time(time: UnixSeconds) -> String {
+    humantime::format_rfc3339_seconds(std::time::UNIX_EPOCH + std::time::Duration::from_secs(time)).to_string()
 }
 
 /// Maps group ids back to names.
@@ -264,59 +385,4 @@ impl<'a> GroupNames<'a> {
         names.sort_unstable();
         names
     }
-}
-
-/// In name order.
-pub(crate) fn summarize_identities(
-    records: &BTreeMap<Name, Record>,
-    contents: &Contents,
-    restoration: Restoration,
-    now: UnixSeconds,
-) -> Vec<IdentitySummary> {
-    let relays = contents.relays.iter().map(|(name, relay)| (name, relay.keys));
-    let nodes: HashMap<_, _> = relays.chain(contents.connectors.iter().map(|(name, node)| (name, node.keys))).collect();
-    let regrouped = contents.identities.iter().filter(|(_, identity)| identity.groups.is_some());
-    let (mut records, empty_record) = (records.iter().collect::<BTreeMap<_, _>>(), Record::default());
-    for name in nodes.keys().copied().chain(regrouped.map(|(name, _)| name)) {
-        records.entry(name).or_insert(&empty_record);
-    }
-    let group_names = GroupNames::new(contents);
-    let summarize = |(name, record): (&Name, &Record)| {
-        let is_technician = is_active_technician(contents, name, record);
-        let kind = Kind::find_in_topology(contents, name.as_str())
-            .or(find_active_kind(contents, name, Some(record)))
-            .or(record.get_newest_subject().map(|subject| subject.kind))?;
-        let identity = contents.identities.get(name.as_str());
-        let enrollment = record.enrollment.as_ref().filter(|enrollment| !enrollment.subject.is_revoked(contents));
-        let invitation = record.invitation.as_ref().filter(|invitation| !invitation.subject.is_revoked(contents));
-        let (state, expires_at) = match (enrollment, invitation) {
-            (Some(row), _) if row.expires_at == 0 => (IdentityState::Enrolled, 0),
-            (Some(row), _) if row.expires_at > now => (IdentityState::Enrolled, row.expires_at),
-            // A lost renewal may have replaced it.
-            (Some(_), _) if restoration.is_recent(now) => (IdentityState::Unknown, 0),
-            (Some(row), _) => (IdentityState::Expired, row.expires_at),
-            _ if nodes.get(name).is_some_and(Option::is_some) => (IdentityState::Enrolled, 0),
-            // A restoration has lost the enrollment, and the credential has not been renewed since.
-            _ if record.has_credential(identity) && (restoration.is_recent(now) || kind == Kind::Admin) => {
-                (IdentityState::Unknown, 0)
-            }
-            _ if record.has_credential(identity) && restoration.has_occurred() => (IdentityState::Expired, 0),
-            (_, Some(row)) if row.expires_at > now => (IdentityState::Invited, row.expires_at),
-            (_, Some(row)) if !row.is_void() => (IdentityState::TokenExpired, row.expires_at),
-            _ if is_technician && (invitation.is_none() || restoration.is_recent(now)) => (IdentityState::Unknown, 0),
-            (_, Some(_)) => (IdentityState::TokenExpired, 0),
-            _ if identity.is_some() => (IdentityState::Revoked, 0),
-            _ => (IdentityState::NotInvited, 0),
-        };
-        let groups = record.get_groups(identity).filter(|_| is_technician);
-        Some(IdentitySummary {
-            groups: groups.map(|groups| group_names.get_names(groups)).unwrap_or_default(),
-            expires_at: (expires_at > 0).then_some(expires_at),
-            key_index: enrollment.map(|enrollment| enrollment.key_index),
-            name: name.clone(),
-            kind,
-            state,
-        })
-    };
-    records.into_iter().filter_map(summarize).collect()
 }

@@ -8,18 +8,19 @@ use aws_lc_rs::{
 };
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
-use weir_directory::{Authority, RecordKey, SigningKey, StateDirectory};
+use weir_directory::{Authority, LogBlock, LogPosition, RecordKey, SigningKey, StateDirectory};
 
 use crate::error::Error;
 
 pub(crate) const FILE_NAME: &str = "network-key";
+const LOG_KEY_CONTEXT: &[u8] = b"weir/3 log";
 /// Starts the storage key of a network that never ran 0.1.0, and leaves 192 random bits.
 const AUDIT_TAG_MARKER: &[u8] = b"auditing";
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct KeyFile {
-    /// Encrypts the database's copy of the authority. That copy is how a rotated key reaches the other replicas, and
-    /// a database backup alone must not reveal it.
+    /// Encrypts the log, and the database's copy of the authority. That copy is how a rotated key reaches the other
+    /// replicas, and a database backup alone must not reveal it.
     storage_key: [u8; 32],
     pub authority: Authority,
 }
@@ -50,16 +51,25 @@ impl KeyFile {
     }
 
     pub fn seal_authority(&self, authority: &Authority) -> Vec<u8> {
-        let mut bytes = weir_directory::encode(authority);
-        let nonce = self.create_cipher().seal_in_place_append_tag(Aad::empty(), &mut bytes);
-        [nonce.expect("an authority is far below the cipher's size limit").as_ref(), &bytes[..]].concat()
+        seal_bytes(&self.storage_key, &[], weir_directory::encode(authority))
     }
 
     pub fn open_authority(&self, sealed: &[u8]) -> Result<Authority, Error> {
-        let (nonce, ciphertext) = sealed.split_first_chunk::<NONCE_LEN>().ok_or(Error::MalformedRecord("authority"))?;
-        let mut bytes = ciphertext.to_vec();
-        let plaintext = self.create_cipher().open_in_place(Nonce::from(nonce), Aad::empty(), &mut bytes);
-        weir_directory::decode(plaintext.map_err(|_| Error::WrongNetwork)?).ok_or(Error::MalformedRecord("authority"))
+        let plaintext = open_bytes(&self.storage_key, &[], sealed).ok_or(Error::WrongNetwork)?;
+        weir_directory::decode(&plaintext).ok_or(Error::MalformedRecord("authority"))
+    }
+
+    /// Returns the ciphertext of the block that follows `previous`.
+    pub fn seal_block(&self, previous: LogPosition, plaintext: &[u8]) -> Vec<u8> {
+        seal_bytes(&self.derive_secret(LOG_KEY_CONTEXT), &weir_directory::encode(&previous), plaintext.into())
+    }
+
+    pub fn open_block(&self, block: &LogBlock) -> Result<Vec<u8>, Error> {
+        let (key, previous) = (self.derive_secret(LOG_KEY_CONTEXT), block.previous);
+        open_bytes(&key, &weir_directory::encode(&previous), &block.ciphertext).ok_or(match previous.sequence {
+            0 => Error::WrongNetwork,
+            sequence => Error::InvalidLog { sequence: sequence + 1, cause: "has been edited" },
+        })
     }
 
     /// Returns whether the network is known to have no audit entry without a tag.
@@ -67,27 +77,11 @@ impl KeyFile {
         self.storage_key.starts_with(AUDIT_TAG_MARKER)
     }
 
-    pub fn derive_audit_key(&self) -> hmac::Key {
-        self.derive_key(b"weir/2 audit")
-    }
-
-    pub fn derive_seal_key(&self) -> hmac::Key {
-        self.derive_key(b"weir/2 audit seal")
-    }
-
-    pub fn derive_checkpoint_key(&self) -> hmac::Key {
-        self.derive_key(b"weir/2 audit checkpoint")
-    }
-
-    pub fn derive_token_groups_key(&self) -> hmac::Key {
-        self.derive_key(b"weir/2 token groups")
-    }
-
     pub fn derive_record_key(&self) -> RecordKey {
         RecordKey::new(&self.derive_secret(b"weir/2 enrollment record"))
     }
 
-    fn derive_key(&self, context: &[u8]) -> hmac::Key {
+    pub fn derive_hmac_key(&self, context: &[u8]) -> hmac::Key {
         hmac::Key::new(hmac::HMAC_SHA256, &self.derive_secret(context))
     }
 
@@ -97,10 +91,25 @@ impl KeyFile {
         result.expect("one hash is within HKDF's limit");
         secret
     }
+}
 
-    fn create_cipher(&self) -> RandomizedNonceKey {
-        RandomizedNonceKey::new(&AES_256_GCM, &self.storage_key).expect("an AES-256 key has 32 bytes")
-    }
+/// Returns the nonce, followed by the ciphertext.
+fn seal_bytes(key: &[u8; 32], associated_data: &[u8], mut bytes: Vec<u8>) -> Vec<u8> {
+    let nonce = create_cipher(key).seal_in_place_append_tag(Aad::from(associated_data), &mut bytes);
+    [nonce.expect("the plaintext is far below the cipher's size limit").as_ref(), &bytes[..]].concat()
+}
+
+fn open_bytes(key: &[u8; 32], associated_data: &[u8], sealed: &[u8]) -> Option<Vec<u8>> {
+    let (nonce, ciphertext) = sealed.split_first_chunk::<NONCE_LEN>()?;
+    let mut bytes = ciphertext.to_vec();
+    let length =
+        create_cipher(key).open_in_place(Nonce::from(nonce), Aad::from(associated_data), &mut bytes).ok()?.len();
+    bytes.truncate(length);
+    Some(bytes)
+}
+
+fn create_cipher(key: &[u8; 32]) -> RandomizedNonceKey {
+    RandomizedNonceKey::new(&AES_256_GCM, key).expect("an AES-256 key has 32 bytes")
 }
 
 pub(crate) fn split_path(path: &Path) -> Result<(StateDirectory, &str), Error> {

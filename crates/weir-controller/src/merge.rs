@@ -1,492 +1,369 @@
-//! Merges another branch of the directory into the stored one, field by field.
+//! Joins a branch of the log that the stored one has parted from, as after `skip-catch-up`.
 //!
-//! The result is what the commands of both branches would have given in the order of their versions, except that a
-//! topology file removes no group or node that its branch did not know. Where the order cannot be told, access stays
-//! withdrawn.
+//! Both are compared with the last state that they share. What only one has set is kept. Where both have set a name,
+//! a revocation counts, and otherwise the later groups and the later device. Where both have applied a topology file, the
+//! later one counts, but removes no group or node that it could not know. The admin gets a list of what was dropped.
 
-use std::collections::{BTreeMap, HashMap};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet, HashMap},
+    sync::Arc,
+};
 
-use weir_directory::{Connector, Contents, GroupId, IdentityOverride, Name, PublicKeys, Relay, Table};
+use weir_directory::{Connector, Contents, Directory, GroupId, Name, Relay, Table};
 
 use crate::{
-    database::delete_rows,
-    edit_versions::{EditVersions, Field},
-    error::Error,
-    identities::{GroupNames, is_active_technician},
-    records::{
-        Invitation, Kind, Record, UNKNOWN_GROUPS, load_records, load_technician_generations, save_lost_enrollments,
-        save_records,
-    },
-    snapshot::{Snapshot, remove_private_entries},
+    account::{Account, Accounts, Grant, Invitation, Kind, UNKNOWN_GROUPS, list_changed_names},
+    branch::Branch,
+    entry::{Import, Marks, Recovery},
+    reconciliation::reconcile_accounts,
+    snapshot::Snapshot,
     transaction::Transaction,
 };
 
-pub(crate) struct Merge<'a, 'b> {
-    pub transaction: &'a mut Transaction<'b>,
-    /// Those of `own`. The other branch has only the versions of its entries.
-    pub versions: &'a EditVersions,
-    pub own: &'a Snapshot,
-    pub other: &'a Snapshot,
+/// One of the two states that are joined.
+struct Side<'a> {
+    accounts: &'a Accounts,
+    contents: &'a Contents,
+    marks: &'a Marks,
 }
 
-/// The id that replaces another id of the same group.
-struct GroupAlias {
-    id: GroupId,
-    /// The version up to which the group's memberships were deleted, if they were.
-    removal_version: Option<u64>,
-}
-
-impl<'a> Merge<'a, '_> {
-    /// Sets every entry of `merged`, the transaction's controller addresses, and the groups in the identity tables.
-    pub async fn merge_fields(mut self, merged: &mut Contents) -> Result<(), Error> {
-        if self.adopt_if_later(Field::Controllers, self.own.directory.version(), self.other.directory.version()) {
-            self.transaction.authority.controllers = self.other.directory.head().controllers.clone();
+impl Transaction<'_> {
+    /// Returns false if the log already includes `branch`.
+    pub fn merge_branch(&mut self, branch: &Branch, recovery: &mut Recovery) -> bool {
+        let Branch { base, head, shared_count, .. } = branch;
+        if self.base.includes_position(head.position()) || self.is_merged(head.position().hash) {
+            return false;
         }
-        let aliases = self.merge_groups(merged).await?;
-        self.merge_nodes(merged);
-        self.merge_services(merged);
-        let published = merged.identities.clone();
-        self.add_private_entries(merged);
-        self.merge_identities(merged, &aliases).await?;
-        self.apply_marks_to_revoked_names().await?;
-        self.apply_cutoff(merged, self.own, self.other).await?;
-        self.apply_cutoff(merged, self.other, self.own).await?;
-        self.replace_group_ids(merged, &aliases).await?;
-        merged.preserve_cutoff(&self.own.contents);
-        merged.preserve_cutoff(&self.other.contents);
-        self.delete_refused_enrollments(merged).await?;
-        remove_private_entries(merged, published);
-        Ok(())
-    }
+        self.raise_version(head.version());
+        let (accounts, contents, marks) = (self.accounts.clone(), self.contents.clone(), self.marks.clone());
+        let own = Side { accounts: &accounts, contents: &contents, marks: &marks };
+        let other = Side { accounts: &head.accounts, contents: head.contents(), marks: &head.marks };
+        self.merge_topology(base, &own, head, recovery);
+        self.contents.keep_revocations(other.contents);
+        self.merge_accounts(base, [&own, &other], recovery);
+        self.contents.restamp_differences(other.contents);
 
-    /// Adds the names that have only a record. Where the branches differ, nodes must enforce the result, so it is an edit.
-    fn add_private_entries(&self, merged: &mut Contents) {
-        for (branch, other) in [(self.own, self.other), (self.other, self.own)] {
-            for (name, entry) in branch.enrollments.iter() {
-                if merged.identities.get(name.as_str()).is_none()
-                    && other.enrollments.get(name.as_str()).is_none_or(|other| other == entry)
-                {
-                    merged.identities.insert_with_version(name.clone(), branch.directory.version(), entry.clone());
-                }
-            }
-        }
-    }
-
-    /// Returns whether the other branch set `field` last, and if so records its version.
-    fn adopt_if_later(&mut self, field: Field<'_>, own_entry_version: u64, other_version: u64) -> bool {
-        let is_later = other_version > self.versions.get_version(field, own_entry_version);
-        if is_later {
-            self.transaction.record_merged_edit(field, other_version);
-        }
-        is_later
-    }
-
-    /// Returns the later value of each name, with the contents that it comes from. The other branch's entries up to
-    /// `minimum_version` are outdated.
-    fn select_later_values<V: Clone + PartialEq + 'a>(
-        &mut self,
-        get_table: fn(&Contents) -> &Table<V>,
-        create_field: fn(&'a Name) -> Field<'a>,
-        minimum_version: u64,
-    ) -> BTreeMap<Name, (V, &'a Contents)> {
-        let (own, other) = (&self.own.contents, &self.other.contents);
-        let mut values: BTreeMap<_, _> =
-            get_table(own).iter().map(|(name, value)| (name.clone(), (value.clone(), own))).collect();
-        for (name, version, value) in get_table(other).iter_differences(get_table(own)) {
-            if version > minimum_version
-                && self.adopt_if_later(create_field(name), get_table(own).get_version(name), version)
-            {
-                match value {
-                    Some(value) => values.insert(name.clone(), (value.clone(), other)),
-                    None => values.remove(name),
-                };
-            }
-        }
-        values
-    }
-
-    /// Returns an alias for each id that loses against another id of its group.
-    async fn merge_groups(&mut self, merged: &mut Contents) -> Result<HashMap<GroupId, GroupAlias>, Error> {
-        let (own, other) = (&self.own.contents.groups, &self.other.contents.groups);
-        let mut groups = drop_sources(self.select_later_values(|it| &it.groups, Field::Group, 0));
-        let mut aliases = HashMap::new();
-        for (name, version, other_id) in other.iter_differences(own) {
-            let is_new_id = match other_id {
-                Some(id) => self.transaction.reserve_group_id(*id).await?,
-                None => false,
+        self.marks.topology_version = marks.topology_version.max(head.marks.topology_version);
+        self.marks.staff_version = marks.staff_version.max(head.marks.staff_version);
+        // The first import has fixed the expiries of the earlier release's admins.
+        if head.marks.import.version > 0 && !(1..=head.marks.import.version).contains(&marks.import.version) {
+            self.marks.import = Import {
+                untagged_count: marks.import.untagged_count,
+                altered: marks.import.altered.clone(),
+                ..head.marks.import.clone()
             };
-            let is_later = self.adopt_if_later(Field::GroupId(name), own.get_version(name), version);
-            let Some(&own_id) = own.get(name.as_str()) else { continue };
-            let Some(id) = groups.get_mut(name) else { continue };
-            let is_created_later = self.versions.get_version(Field::GroupCreation(name), 0) > version;
-            *id = match other_id {
-                Some(&other_id) if other_id == own_id => own_id,
-                Some(&other_id)
-                    if is_later && is_first_topology(&self.other.contents, version) && !is_created_later =>
-                {
-                    aliases.insert(other_id, GroupAlias { id: own_id, removal_version: None });
-                    own_id
-                }
-                Some(&other_id) if is_later && is_new_id => other_id,
-                // The removal deleted the memberships, and a later file has declared the group again.
-                None if is_later && !is_created_later => self.transaction.allocate_group_id().await?,
-                _ => own_id,
-            };
-            if *id != own_id {
-                aliases.insert(own_id, GroupAlias { id: *id, removal_version: (!is_created_later).then_some(version) });
-                self.transaction.record_merged_edit(Field::GroupCreation(name), version);
-            }
         }
-        merged.groups.replace_all(groups);
-        Ok(aliases)
+        self.authority.oldest_key_index = self.authority.oldest_key_index.max(head.directory.head().oldest_key_index);
+        let hashes = head.known_hashes.iter().filter(|(hash, _)| !self.base.known_hashes.contains_key(*hash));
+        self.entry.merged_hashes.extend(hashes.map(|(hash, _)| (*hash, 0)));
+        self.entry.merged_hashes.extend(branch.blocks.iter().map(|it| (it.compute_position().hash, *shared_count)));
+        self.entry.audit.extend(branch.audit.iter().cloned());
+        self.require_signature();
+        true
     }
 
-    fn merge_nodes(&mut self, merged: &mut Contents) {
-        let mut relays = drop_sources(self.select_later_values(|it| &it.relays, Field::Relay, 0));
-        for (name, Relay { keys, .. }) in &mut relays {
-            *keys =
-                self.select_keys(name, |it| (it.relays.get_version(name), it.relays.get(name.as_str())?.keys).into());
+    /// Takes what `directory` has although its log entries are lost, or are of an earlier release. Unless
+    /// `is_trusted`, it takes only the revocations.
+    pub fn merge_directory(&mut self, directory: &Directory, source: &Name, is_trusted: bool, recovery: &mut Recovery) {
+        let (digest, version) = (directory.head().compute_digest(), directory.version());
+        if self.is_merged(digest) {
+            return;
         }
-        let mut connectors = drop_sources(self.select_later_values(|it| &it.connectors, Field::Connector, 0));
-        for (name, Connector { keys, .. }) in &mut connectors {
-            *keys = self.select_keys(name, |it| {
-                (it.connectors.get_version(name), it.connectors.get(name.as_str())?.keys).into()
-            });
+        // Callers pass the newest directory first.
+        let is_newest = is_trusted && version > self.base.directory.version() && self.entry.merged_hashes.is_empty();
+        tracing::warn!(event = "directory_recovered", %source, version, is_fork = !is_newest);
+        self.raise_version(version);
+        self.entry.merged_hashes.push((digest, 0));
+        let mut other = directory.contents().clone();
+        if is_newest {
+            std::mem::swap(&mut self.contents, &mut other);
+            self.authority.controllers.clone_from(&directory.head().controllers);
+            self.record_incomplete_log(version, recovery);
+            self.marks.import.version = self.marks.import.version.max(self.base.blocks.is_empty().into());
+            recovery.restored.push(format!("directory version {version}, from {source}"));
+            recovery.not_restored.push(format!("the audit entries and tokens that led to directory version {version}"));
+        } else if self.contents.drops_revocation_of(&other) {
+            recovery.restored.push(format!("the revocations of directory version {version}, from {source}"));
         }
-        // The branches may have given one name different roles.
-        relays.retain(|name, relay| relay.keys.is_some() || connectors.get(name).is_none_or(|it| it.keys.is_none()));
-        connectors.retain(|name, _| !relays.contains_key(name));
-        merged.relays.replace_all(relays);
+        self.contents.keep_revocations(&other);
+        self.authority.oldest_key_index = self.authority.oldest_key_index.max(directory.head().oldest_key_index);
+        let previous = self.accounts.clone();
+        reconcile_accounts(&mut self.accounts, &self.contents, self.key_file, self.entry.version);
+        for name in list_changed_names(&previous, &self.accounts) {
+            let Some(mut account) = self.get_account(&name).filter(|it| it.is_revoked).cloned() else { continue };
+            self.set_node_keys(&name, None);
+            // A revocation does not publish the groups, which may have changed before it.
+            if account.kind == Kind::Technician {
+                account.groups = UNKNOWN_GROUPS.to_vec();
+                self.accounts.insert(name, Arc::new(account));
+            }
+        }
+        self.contents.restamp_differences(&other);
+        self.require_signature();
+    }
+
+    /// Records that entries may be lost, and voids the tokens up to `version`, which they may have used.
+    pub fn record_incomplete_log(&mut self, version: u64, recovery: &mut Recovery) {
+        let mut voided_count = 0;
+        for (name, account) in self.accounts.clone() {
+            let is_void = |it: &Invitation| it.used_generation.is_none() && it.serial_number <= version;
+            let count = account.iter_valid_invitations(self.now).filter(|it| is_void(it)).count();
+            if count > 0 {
+                let mut account = Arc::unwrap_or_clone(account);
+                account.invitations.iter_mut().filter(|it| is_void(it)).for_each(|it| it.expires_at = 0);
+                self.accounts.insert(name, Arc::new(account));
+                voided_count += count;
+            }
+        }
+        if voided_count > 0 {
+            recovery
+                .not_restored
+                .push(format!("unused tokens, which are void: {voided_count}; `sync` issues new ones"));
+        }
+        self.marks.incomplete_at = self.now;
+        self.require_signature();
+    }
+
+    fn is_merged(&self, hash: [u8; 32]) -> bool {
+        self.base.known_hashes.contains_key(&hash) || self.entry.merged_hashes.iter().any(|(it, _)| *it == hash)
+    }
+
+    fn merge_topology(&mut self, base: &Snapshot, own: &Side<'_>, head: &Snapshot, recovery: &mut Recovery) {
+        let versions = [own.marks, &head.marks].map(|marks| marks.topology_version);
+        let is_other_later = versions[1] > versions[0];
+        let (shared, other) = (base.contents(), head.contents());
+        let (earlier, later) = if is_other_later { (own.contents, other) } else { (other, own.contents) };
+        let merged = &mut self.contents;
+        // Most credentials have the other branch's id for a group that both have created.
+        merged.groups.replace_all(merge_tables([shared, own.contents, other].map(|it| &it.groups), GroupId::clone));
+        let tables = [shared, earlier, later];
+        merged.relays.replace_all(merge_tables(tables.map(|it| &it.relays), |it| Relay { keys: None, ..it.clone() }));
+        let mut connectors = merge_tables(tables.map(|it| &it.connectors), |it| Connector { keys: None, ..it.clone() });
+        connectors.retain(|name, _| merged.relays.get(name.as_str()).is_none());
         merged.connectors.replace_all(connectors);
+
+        let ids = map_group_ids(later, merged, |_| true);
+        let mut services = collect_table(&later.services);
+        services.values_mut().for_each(|it| it.allowed_groups = translate_groups(&it.allowed_groups, &ids));
+        merged.services.replace_all(services);
+        merged.settings.replace_all(collect_table(&later.settings));
+        let regions = merged.relays.iter().map(|(_, relay)| (relay.region.clone(), ()));
+        merged.regions.replace_all(regions.chain(collect_table(&later.regions)).collect());
+        let sites = merged.connectors.iter().map(|(_, connector)| (connector.site.clone(), ()));
+        merged.sites.replace_all(sites.chain(collect_table(&later.sites)).collect());
+
+        let (shared_list, other_list) = (&base.directory.head().controllers, &head.directory.head().controllers);
+        if other_list != shared_list && (is_other_later || self.authority.controllers == *shared_list) {
+            self.authority.controllers.clone_from(other_list);
+        }
+        if versions.iter().all(|version| *version != base.marks.topology_version) {
+            let description =
+                "the earlier of two topology files, except for its groups and nodes; apply the current file";
+            recovery.not_restored.push(description.into());
+        }
     }
 
-    /// The branch with the node's latest enrollment or revocation has its keys. Earlier releases published no generation
-    /// for a first enrollment. `get_entry` returns the version and the keys of the node's entry.
-    fn select_keys(
-        &self,
-        name: &Name,
-        get_entry: impl Fn(&Contents) -> Option<(u64, Option<PublicKeys>)>,
-    ) -> Option<PublicKeys> {
-        let candidates = [&self.other.contents, &self.own.contents].map(|contents| {
-            let (version, keys) = get_entry(contents).unwrap_or_default();
-            ((contents.get_minimum_generation(name.as_str()), keys.is_some(), version), keys)
-        });
-        candidates.into_iter().max_by_key(|(rank, _)| *rank)?.1
-    }
-
-    /// Also sets the settings, and the regions and sites, which include those of the merged nodes and services.
-    fn merge_services(&mut self, merged: &mut Contents) {
-        let applied_version = self.versions.get_version(Field::Topology, 0);
-        let mut services = self.select_later_values(|it| &it.services, Field::Service, applied_version);
-        for (service, source) in services.values_mut() {
-            let names = GroupNames::new(source).get_names(&service.allowed_groups);
-            service.allowed_groups =
-                names.iter().filter_map(|name| merged.groups.get(name.as_str()).copied()).collect();
-        }
-        merged.services.replace_all(drop_sources(services));
-        let settings = self.select_later_values(|it| &it.settings, Field::Settings, applied_version);
-        merged.settings.replace_all(drop_sources(settings));
-
-        let mut regions = drop_sources(self.select_later_values(|it| &it.regions, Field::Region, applied_version));
-        regions.extend(merged.relays.iter().map(|(_, relay)| (relay.region.clone(), ())));
-        merged.regions.replace_all(regions);
-        let mut sites = drop_sources(self.select_later_values(|it| &it.sites, Field::Site, applied_version));
-        sites.extend(merged.connectors.iter().map(|(_, connector)| (connector.site.clone(), ())));
-        sites.extend(merged.services.iter().map(|(_, service)| (service.site.clone(), ())));
-        merged.sites.replace_all(sites);
-    }
-
-    async fn merge_identities(
-        &mut self,
-        merged: &mut Contents,
-        aliases: &HashMap<GroupId, GroupAlias>,
-    ) -> Result<(), Error> {
-        let (own, other) = (&self.own.contents.identities, &self.other.contents.identities);
-        let names: Vec<_> = other.iter_differences(own).map(|(name, ..)| name.clone()).collect();
-        let (mut records, mut edited) = (load_records(self.transaction.connection(), Some(&names)).await?, Vec::new());
-        let mut lost_enrollments = Vec::new();
-        for (name, version, identity) in other.iter_differences(own) {
-            let (record, Some(identity)) = (records.remove(name).unwrap_or_default(), identity) else { continue };
-            let later_token = self.find_token_with_later_groups(name, &record, version).cloned();
-            let is_token_used = later_token
-                .as_ref()
-                .zip(record.enrollment.as_ref())
-                .is_some_and(|(token, enrollment)| token.subject.generation == enrollment.subject.generation);
-            // A later invitation replaces the groups of the other branch's token, but not those of its credential.
-            let is_credential = identity.groups.is_some()
-                && identity.minimum_generation >= self.own.contents.get_minimum_generation(name.as_str()).max(1);
-            let is_later = !is_token_used
-                && (is_credential || version > self.versions.get_version(Field::InvitedGroups(name), 0))
-                && self.adopt_if_later(Field::Memberships(name), own.get_version(name), version);
-            let (entry, groups) = self.merge_identity(name, &record, identity, version, is_later, aliases);
-            if let Some(generation) = record.find_unrecorded_generation(Some(&entry))
-                && generation > self.own.contents.get_minimum_generation(name.as_str())
-                && record.has_token_after(generation)
-            {
-                lost_enrollments.push((name.clone(), generation));
-            }
-            merged.identities.insert(name.clone(), entry);
-            if let Some(groups) = groups
-                && record.get_newest_subject().is_some_and(|subject| subject.kind == Kind::Technician)
-            {
-                let mut record = record.with_groups(groups);
-                record.invitation = later_token.or(record.invitation);
-                edited.push(record);
-            }
-        }
-        save_lost_enrollments(self.transaction.connection(), &lost_enrollments).await?;
-        save_records(self.transaction.connection(), edited).await
-    }
-
-    /// A revocation ends a mark, and leaves the marked groups in the rows. This does so for marks that it could not know.
-    async fn apply_marks_to_revoked_names(&mut self) -> Result<(), Error> {
-        let (own, other) = (&self.own.contents, &self.other.contents);
-        let has_new_mark = |(name, _, entry): &(&Name, u64, Option<&IdentityOverride>)| {
-            entry.is_some_and(|it| it.groups.is_none())
-                && other.find_token_groups_mark(name) > Some(own.get_token_groups_generation(name))
-        };
-        let revocations = own.identities.iter_differences(&other.identities).filter(has_new_mark);
-        let names: Vec<_> = revocations.map(|(name, ..)| name.clone()).collect();
-        let mut edited = Vec::new();
-        for (name, record) in load_records(self.transaction.connection(), Some(&names)).await? {
-            // A mark does not apply to an enrollment, and the other branch's entry may be older than that.
-            if !record.has_credential(other.identities.get(name.as_str())) {
-                edited.extend(record.adopt_reissue_groups(self.other, other, &name));
-            }
-        }
-        save_records(self.transaction.connection(), edited).await
-    }
-
-    /// Returns the name's token if an admin gave it its groups after `other_version`.
-    fn find_token_with_later_groups<'r>(
-        &self,
-        name: &Name,
-        record: &'r Record,
-        other_version: u64,
-    ) -> Option<&'r Invitation> {
-        let generation = self.versions.get_version(Field::TokenGroups(name), 0);
-        let is_invited_later = self.versions.get_version(Field::InvitedGroups(name), 0) > other_version;
-        let is_later = |row: &&Invitation| row.subject.generation == generation && generation > other_version;
-        record.invitation.as_ref().filter(|row| is_invited_later || is_later(row))
-    }
-
-    /// Returns the name's entry, and the groups that its rows must get. `other` has the version `other_version`, and
-    /// `is_later` says whether that follows the last command for this name alone.
-    fn merge_identity(
-        &self,
-        name: &Name,
-        record: &Record,
-        other: &'a IdentityOverride,
-        other_version: u64,
-        is_later: bool,
-        aliases: &HashMap<GroupId, GroupAlias>,
-    ) -> (IdentityOverride, Option<&'a [GroupId]>) {
-        let own = self.own.contents.identities.get(name.as_str());
-        let own_generation = own.map_or(0, |own| own.minimum_generation);
-        let minimum_generation = own_generation.max(other.minimum_generation);
-        let Some(other_groups) = other.groups.as_deref() else {
-            return self.merge_revocation(name, record, other, other_version, is_later);
-        };
-        if [self.own, self.other]
-            .iter()
-            .any(|it| Kind::find_in_identities(&it.contents, name.as_str()) == Some(Kind::Admin))
-        {
-            return (own.filter(|_| own_generation > other.minimum_generation).unwrap_or(other).clone(), None);
-        }
-        // Each branch has accepted the same token, and the directory cannot tell the two credentials apart.
-        if own_generation == other.minimum_generation
-            && other_version < self.versions.get_version(Field::Enrollment(name), 0)
-        {
-            return (
-                IdentityOverride { minimum_generation: minimum_generation + 1, groups: None },
-                is_later.then_some(other_groups),
-            );
-        }
-        if let Some(revocation) = own.filter(|own| own.groups.is_none() && own_generation > other.minimum_generation) {
-            return (revocation.clone(), is_later.then_some(other_groups));
-        }
-        // An entry keeps the id of a deleted group, which an alias could turn into that of its successor.
-        let is_current = |id: &GroupId| self.other.contents.groups.iter().any(|(_, it)| it == id);
-        let current_ids = other_groups.iter().copied().filter(|id| !aliases.contains_key(id) || is_current(id));
-        if is_later && other_version > self.versions.get_version(Field::Staff, 0) {
-            let is_changed = record.get_groups(own) != Some(other_groups);
-            return (
-                IdentityOverride { minimum_generation, groups: Some(current_ids.collect()) },
-                is_changed.then_some(other_groups),
-            );
-        }
-        // A name that a later staff list lacks loses its groups. Only `sync` revokes, since it limits the revocations.
-        let staff_version = self.versions.get_version(Field::Staff, 0).max(1);
-        let is_listed = |group| {
-            self.versions.get_version(Field::ListedGroup { name, group }, 0) == staff_version
-                && self.versions.get_version(Field::GroupCreation(group), 0) < staff_version
-        };
-        let memberships_version = self.versions.get_version(Field::Memberships(name), 0).max(staff_version);
-        let has_token_groups = !record.has_credential(own)
-            && self.versions.get_version(Field::InvitedGroups(name), 0) > memberships_version;
-        let groups = match record.get_groups(own).filter(|_| is_active_technician(&self.own.contents, name, record)) {
-            // The entry applies to any earlier credential, to which an unused token adds no group.
-            Some(groups) if has_token_groups => {
-                let own_groups = own.and_then(|own| own.groups.as_deref()).unwrap_or_default();
-                let latest_groups = if memberships_version > other_version { own_groups } else { groups };
-                let resolve_alias = |id: &GroupId| aliases.get(id).map_or(*id, |alias| alias.id);
-                let is_in_other = |id: &GroupId| current_ids.clone().any(|it| resolve_alias(&it) == resolve_alias(id));
-                latest_groups.iter().copied().filter(|id| is_in_other(id) || !groups.contains(id)).collect()
-            }
-            Some(groups) => groups.to_vec(),
-            None => self.own.contents.groups.iter().filter(|(group, _)| is_listed(group)).map(|(_, id)| *id).collect(),
-        };
-        (IdentityOverride { minimum_generation, groups: Some(groups) }, None)
-    }
-
-    /// Like [`Self::merge_identity`], for an entry `other` without groups.
-    fn merge_revocation(
-        &self,
-        name: &Name,
-        record: &Record,
-        other: &IdentityOverride,
-        other_version: u64,
-        is_later: bool,
-    ) -> (IdentityOverride, Option<&'a [GroupId]>) {
-        let own = self.own.contents.identities.get(name.as_str());
-        let own_generation = own.map_or(0, |own| own.minimum_generation);
-        let minimum_generation = own_generation.max(other.minimum_generation);
-        let is_enrolled = record.enrollment.as_ref().is_some_and(|row| row.subject.generation >= minimum_generation);
-        let groups = own.and_then(|own| own.groups.clone());
-        let groups = groups.filter(|_| is_enrolled || own_generation == minimum_generation);
-        let is_new = minimum_generation > own_generation
-            || (own != Some(other)
-                && self.versions.is_tracked(other_version)
-                && other_version != self.versions.get_version(Field::Revocation(name), 0));
-        let is_technician = record.get_newest_subject().is_some_and(|subject| subject.kind == Kind::Technician);
-        if !is_new || !is_technician {
-            return (IdentityOverride { minimum_generation, groups }, None);
-        }
-        // A revocation does not publish the groups, which may have changed before it. A later token with other groups
-        // than the name's got them from an admin.
-        let token = record.invitation.as_ref();
-        let has_later_groups = token.is_some_and(|row| {
-            row.subject.generation > other_version && record.get_groups(own) != Some(&row.subject.groups)
-        });
-        let forgotten = (is_later && !has_later_groups).then_some(UNKNOWN_GROUPS);
-        let entry = match token.filter(|row| !row.is_replacement && row.subject.generation >= minimum_generation) {
-            // A token that was issued without `--re-enroll` or `--reinstate` does not undo a revocation.
-            Some(row) => IdentityOverride { minimum_generation: row.subject.generation + 1, groups: None },
-            None => {
-                IdentityOverride { minimum_generation, groups: groups.map(|it| forgotten.map_or(it, <[_]>::to_vec)) }
-            }
-        };
-        (entry, forgotten)
-    }
-
-    /// Keeps the enrollments that only `branch` has from regaining the access that the cutoff of `source` has ended.
-    async fn apply_cutoff(&mut self, merged: &mut Contents, source: &Snapshot, branch: &Snapshot) -> Result<(), Error> {
-        let (source, branch) = (&source.contents, &branch.contents);
-        let is_cut_off = |(name, version, _): &(&Name, u64, _)| {
-            let generation = merged.get_minimum_generation(name.as_str());
-            // An entry from after the cutoff is a later command, as it is in every descendant of `source`.
-            Kind::find_in_identities(merged, name.as_str()) == Some(Kind::Technician)
-                && generation > source.get_minimum_generation(name.as_str())
-                && generation.max(self.versions.resolve_merge(*version)) < source.get_name_cutoff(name)
-        };
-        let entries = branch.identities.iter_differences(&source.identities).filter(is_cut_off);
-        let names: Vec<_> = entries.map(|(name, ..)| name.clone()).collect();
-        let records = load_records(self.transaction.connection(), Some(&names)).await?;
+    fn merge_accounts(&mut self, base: &Snapshot, sides: [&Side<'_>; 2], recovery: &mut Recovery) {
+        // The members of a group that either side has removed do not join its successor.
+        let is_new = |name: &Name, id: GroupId| base.contents().groups.get(name.as_str()) != Some(&id);
+        let id_maps = sides.map(|side| map_group_ids(side.contents, &self.contents, |(name, id)| is_new(name, id)));
+        let shared_ids = map_group_ids(base.contents(), &self.contents, |_| false);
+        let nodes = self.contents.relays.iter().map(|it| it.0).chain(self.contents.connectors.iter().map(|it| it.0));
+        let mut names: BTreeSet<_> = nodes.cloned().collect();
+        sides.iter().for_each(|side| names.extend(list_changed_names(&base.accounts, side.accounts)));
         for name in names {
-            let (cutoff, generation) = (source.get_name_cutoff(&name), merged.get_minimum_generation(name.as_str()));
-            let is_invited_again = Kind::find_in_identities(source, name.as_str()).is_some()
-                || records.get(&name).is_some_and(|it| it.has_token_after(cutoff - 1));
-            let has_later_groups = [Field::Memberships(&name), Field::Staff]
-                .into_iter()
-                .any(|field| self.versions.get_version(field, 0) >= cutoff);
-            // Removing the groups is not enough, because a later staff list would give them to this credential.
-            if is_invited_again || !has_later_groups {
-                merged.identities.insert(name, IdentityOverride { minimum_generation: generation + 1, groups: None });
-            }
+            let (shared, originals) =
+                (base.get_account(&name), sides.map(|it| it.accounts.get(&name).map(Arc::as_ref)));
+            let [own, other] = [0, 1].map(|index| {
+                let mut account = originals[index].map(|it| translate_account(it, &id_maps[index]));
+                // A staff list also sets the technicians that it leaves as they are, and those that it does not know.
+                let staff_version = sides[index].marks.staff_version;
+                if staff_version != base.marks.staff_version
+                    && originals[1 - index].is_some_and(|it| it.kind == Kind::Technician && Some(it) != shared)
+                {
+                    let account = account.get_or_insert_with(|| Account::new(Kind::Technician));
+                    if account.groups_version < staff_version {
+                        account.groups.retain(|_| !account.is_revoked || account.revocation_version > staff_version);
+                        account.groups_version = staff_version;
+                    }
+                }
+                account
+            });
+            let shared = shared.map(|it| translate_account(it, &shared_ids));
+            let account = match (own, other) {
+                (own, other) if other == shared => own,
+                (own, other) if own == shared => other,
+                (Some(own), Some(other)) => {
+                    let account = join_accounts(shared.as_ref(), [&own, &other]);
+                    if [own, other].iter().any(|side| has_dropped_change(shared.as_ref(), side, &account)) {
+                        recovery.not_restored.push(format!("a change to {name}, which the other branch has set too"));
+                    }
+                    Some(account)
+                }
+                (own, other) => own.or(other),
+            };
+            self.publish_merged_account(&name, account, originals, sides[1].contents);
         }
-        Ok(())
     }
 
-    /// Deletes the rows of the enrollments that the other branch has cut off, to which `sync` would give a record.
-    async fn delete_refused_enrollments(&mut self, merged: &Contents) -> Result<(), Error> {
-        if self.other.contents.get_cutoff_generation() <= self.own.contents.get_cutoff_generation() {
-            return Ok(());
-        }
-        let mut rows = load_technician_generations(self.transaction.connection()).await?;
-        rows.retain(|(name, generation)| {
-            self.own.enrollments.get(name.as_str()).is_none_or(|record| record.minimum_generation != *generation)
-                && (merged.get_minimum_generation(name.as_str())..merged.get_name_cutoff(name)).contains(generation)
-        });
-        let names: Vec<_> = rows.into_iter().map(|(name, _)| name).collect();
-        delete_rows(self.transaction.connection(), "enrollments", &names).await
-    }
-
-    /// Moves the members of each key of `aliases` to its value.
-    async fn replace_group_ids(
+    /// Makes the directory enforce `account` for the credentials of both of its `originals`.
+    fn publish_merged_account(
         &mut self,
-        merged: &mut Contents,
-        aliases: &HashMap<GroupId, GroupAlias>,
-    ) -> Result<(), Error> {
-        if aliases.is_empty() {
-            return Ok(());
-        }
-        let replace_ids = |name: &Name, groups: &mut Vec<GroupId>| {
-            let fields = [Field::Memberships(name), Field::InvitedGroups(name), Field::Staff];
-            let version = fields.map(|field| self.versions.get_version(field, 0));
-            let mut has_alias = false;
-            for id in groups.iter_mut() {
-                if let Some(alias) = aliases.get(id).filter(|alias| alias.removal_version < version.into_iter().max()) {
-                    (*id, has_alias) = (alias.id, true);
-                }
-            }
-            groups.sort_unstable();
-            has_alias
+        name: &Name,
+        account: Option<Account>,
+        originals: [Option<&Account>; 2],
+        other_contents: &Contents,
+    ) {
+        let Some(mut account) = account else {
+            self.accounts.remove(name);
+            return;
         };
-        for (name, identity) in merged.identities.clone().iter() {
-            let mut identity = identity.clone();
-            if identity.groups.as_mut().is_some_and(|groups| replace_ids(name, groups)) {
-                merged.identities.insert(name.clone(), identity);
+        account.devices.retain(|device| !self.contents.is_revoked(name, device.generation));
+        let topology_kind = Kind::find_in_topology(&self.contents, name.as_str());
+        // Only the directory records the revocation of a name that a branch does not know.
+        let is_revoked_by_name = [self.base.contents(), other_contents].iter().zip(originals).any(|(contents, it)| {
+            it.is_none() && account.kind == Kind::Technician && contents.get_minimum_generation(name.as_str()) > 0
+        });
+        if !account.is_revoked
+            && (is_revoked_by_name
+                || topology_kind != matches!(account.kind, Kind::Relay | Kind::Connector).then_some(account.kind))
+        {
+            account.revoke(self.entry.version);
+        }
+        for device in originals.iter().flatten().flat_map(|it| &it.devices) {
+            if account.find_device(device.generation).is_none() {
+                self.contents.revoke_device(name, device.generation);
             }
         }
-        let mut edited = Vec::new();
-        for (name, mut record) in load_records(self.transaction.connection(), None).await? {
-            let mut has_alias =
-                record.invitation.as_mut().is_some_and(|row| replace_ids(&name, &mut row.subject.groups));
-            if let Some(row) = &mut record.enrollment
-                && replace_ids(&name, &mut row.subject.groups)
-            {
-                has_alias = true;
-                // The credential has the previous id.
-                let mut identity = merged.identities.get(name.as_str()).cloned().unwrap_or_default();
-                if !row.subject.is_revoked(merged) {
-                    identity.groups.get_or_insert_with(|| row.subject.groups.clone());
-                    merged.identities.insert(name, identity);
-                }
-            }
-            edited.extend(has_alias.then_some(record));
+        self.set_node_keys(name, account.devices.first().and_then(|device| device.keys));
+        let groups = account.get_effective_groups();
+        let has_other_groups = originals.iter().flatten().any(|it| it.get_effective_groups() != groups)
+            || [&self.contents, other_contents].iter().any(|it| it.identities.get(name.as_str()).is_some());
+        if has_other_groups && account.kind == Kind::Technician && !account.devices.is_empty() {
+            self.publish_groups(name, &account);
         }
-        save_records(self.transaction.connection(), edited).await
+        self.accounts.insert(name.clone(), Arc::new(account));
     }
 }
 
-/// Returns the lowest version of `other` with which a merge compares the edits of a technician.
-pub(crate) fn find_first_difference(own: &Contents, other: &Contents) -> Option<u64> {
-    let groups = other.groups.iter_differences(&own.groups).map(|(_, version, _)| version);
-    groups.chain(other.find_first_generation_change(own)).min()
-}
-
-/// Returns whether `contents` got their first topology at `version`, as those of a database that started empty do. That
-/// topology cannot have followed the removal of a group.
-fn is_first_topology(contents: &Contents, version: u64) -> bool {
-    fn has_earlier_entry<V: Clone + PartialEq>(table: &Table<V>, first_version: u64) -> bool {
-        let is_earlier = |(_, version, value): (_, u64, Option<&V>)| (version, value.is_some()) < (first_version, true);
-        table.iter_differences(&Table::default()).any(is_earlier)
+/// `shared` is the account before the branches parted.
+fn join_accounts(shared: Option<&Account>, sides: [&Account; 2]) -> Account {
+    let empty = Account::new(sides[0].kind);
+    let shared = shared.unwrap_or(&empty);
+    let has_revoked = sides.map(|side| side.revocation_version != shared.revocation_version);
+    let select_later =
+        |get_version: fn(&Account) -> u64| sides[usize::from(get_version(sides[1]) > get_version(sides[0]))];
+    let (later, regrouped) = (select_later(|it| it.version), select_later(|it| it.groups_version));
+    let is_kept =
+        |grant: &&Grant| !shared.grants.contains(grant) || sides.iter().all(|side| side.grants.contains(grant));
+    let mut account = Account {
+        groups: regrouped.groups.clone(),
+        groups_version: regrouped.groups_version,
+        grants: later.grants.iter().filter(is_kept).filter(|_| !has_revoked.contains(&true)).copied().collect(),
+        devices: Vec::new(),
+        invitations: Vec::new(),
+        revocation_version: sides[0].revocation_version.max(sides[1].revocation_version),
+        ..later.clone()
+    };
+    for index in [0, 1].into_iter().filter(|index| !has_revoked[1 - index] && sides[*index].kind == later.kind) {
+        let (side, opposite) = (sides[index], sides[1 - index]);
+        let find_use = |account: &Account, token: &Invitation| {
+            account.invitations.iter().find(|it| it.secret_hash == token.secret_hash).map(|it| it.used_generation)
+        };
+        // The first to use a token keeps it.
+        let is_second_use = |generation| {
+            let mut tokens = side.invitations.iter().filter(|it| it.used_generation == Some(generation));
+            tokens.any(|token| find_use(opposite, token).flatten().is_some_and(|first| first < generation))
+        };
+        let is_kept =
+            |generation| shared.find_device(generation).is_none() || opposite.find_device(generation).is_some();
+        account
+            .devices
+            .extend(side.devices.iter().filter(|it| is_kept(it.generation) && !is_second_use(it.generation)).cloned());
+        let tokens =
+            side.invitations.iter().filter(|it| find_use(shared, it).is_none() || find_use(opposite, it).is_some());
+        account.invitations.extend(tokens.map(|token| {
+            let groups = token.groups.clone().filter(|_| token.serial_number >= regrouped.groups_version);
+            Invitation { groups, ..token.clone() }
+        }));
     }
-    !(has_earlier_entry(&contents.regions, version)
-        || has_earlier_entry(&contents.sites, version)
-        || has_earlier_entry(&contents.groups, version))
+    account.devices.sort_by_key(|device| (device.name.clone(), Reverse(device.generation)));
+    account.devices.dedup_by_key(|device| device.name.clone());
+    account.invitations.sort_by_key(|it| {
+        (it.device.clone(), Reverse(it.serial_number), it.used_generation.unwrap_or(u64::MAX), it.expires_at)
+    });
+    account.invitations.dedup_by_key(|invitation| invitation.device.clone());
+    if account.devices.is_empty() && account.invitations.is_empty() {
+        let (groups, version) = select_later(|it| it.get_group_setting().1).get_group_setting();
+        account.set_groups(groups.to_vec(), version);
+    }
+    account.is_revoked = account.devices.is_empty()
+        && account.invitations.is_empty()
+        && (has_revoked.contains(&true) || sides.iter().any(|side| side.is_revoked));
+    account
 }
 
-fn drop_sources<V>(values: BTreeMap<Name, (V, &Contents)>) -> BTreeMap<Name, V> {
-    values.into_iter().map(|(name, (value, _))| (name, value)).collect()
+/// Returns whether `merged` lacks something that `side` has changed since `shared`.
+fn has_dropped_change(shared: Option<&Account>, side: &Account, merged: &Account) -> bool {
+    let has_token = |account: &Account, token: &Invitation| {
+        account.invitations.iter().any(|it| it.secret_hash == token.secret_hash)
+    };
+    let is_dropped = |is_present: &dyn Fn(&Account) -> bool| !is_present(merged) && !shared.is_some_and(is_present);
+    (side.groups_version > shared.map_or(0, |it| it.groups_version) && side.groups != merged.groups)
+        || side.devices.iter().any(|device| is_dropped(&|it| it.find_device(device.generation).is_some()))
+        || side.grants.iter().any(|grant| is_dropped(&|it| it.grants.contains(grant)))
+        || side
+            .invitations
+            .iter()
+            .any(|token| token.used_generation.is_none() && is_dropped(&|it| has_token(it, token)))
+}
+
+fn collect_table<V: Clone + PartialEq>(table: &Table<V>) -> BTreeMap<Name, V> {
+    table.iter().map(|(name, value)| (name.clone(), value.clone())).collect()
+}
+
+/// Where both tables differ from `shared`, a removal counts, and otherwise the value of `preferred`.
+fn merge_tables<V: Clone + PartialEq>(
+    [shared, other, preferred]: [&Table<V>; 3],
+    normalize: impl Fn(&V) -> V,
+) -> BTreeMap<Name, V> {
+    let merge_entry = |(name, _): (&Name, _)| {
+        let value = match [shared, other, preferred].map(|table| table.get(name.as_str()).map(&normalize)) {
+            [shared, other, preferred] if preferred == shared => other,
+            [Some(_), None, _] => None,
+            [.., preferred] => preferred,
+        };
+        Some((name.clone(), value?))
+    };
+    other.iter().chain(preferred.iter()).filter_map(merge_entry).collect()
+}
+
+/// Maps the id of each group of `source` to its id in `merged`. A group whose id differs needs `may_change`.
+fn map_group_ids(
+    source: &Contents,
+    merged: &Contents,
+    may_change: impl Fn((&Name, GroupId)) -> bool,
+) -> HashMap<GroupId, GroupId> {
+    let pairs = source.groups.iter().filter_map(|(name, id)| Some((name, *id, *merged.groups.get(name.as_str())?)));
+    pairs
+        .filter(|(name, id, new_id)| id == new_id || may_change((name, *id)))
+        .map(|(_, id, new_id)| (id, new_id))
+        .collect()
+}
+
+fn translate_groups(groups: &[GroupId], ids: &HashMap<GroupId, GroupId>) -> Vec<GroupId> {
+    groups.iter().filter_map(|id| ids.get(id).copied()).collect()
+}
+
+fn translate_account(account: &Account, ids: &HashMap<GroupId, GroupId>) -> Account {
+    let mut account = account.clone();
+    let lists =
+        account.invitations.iter_mut().filter_map(|invitation| invitation.groups.as_mut()).chain([&mut account.groups]);
+    for groups in lists.filter(|groups| **groups != UNKNOWN_GROUPS) {
+        *groups = translate_groups(groups, ids);
+        groups.sort_unstable();
+    }
+    account.grants.retain_mut(|grant| ids.get(&grant.group).map(|id| grant.group = *id).is_some());
+    account
 }

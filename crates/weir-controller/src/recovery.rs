@@ -1,28 +1,60 @@
-//! Recovery from a database that is behind the network: the catch-up, and merging the directories that nodes hold.
+//! Restores what the database lacks from the copies of the log and the directories that nodes hold.
 
-use std::time::Duration;
-
-use sqlx::AnyConnection;
-use weir_directory::{Credential, Directory, KeyChain, Name, Role, Scope, SignedCredential, UnixSeconds, Update};
-use weir_enrollment::{api::Refusal, get_unix_seconds};
-
-use crate::{
-    catch_up::CatchUp,
-    controller::{CONTROLLER_ACTOR, Controller},
-    edit_versions::EditVersions,
-    error::{Error, refuse_input},
-    merge::{Merge, find_first_difference},
-    records::{Record, has_unrecorded_restoration, load_record, record_restoration},
-    snapshot::Snapshot,
-    transaction::Transaction,
+use std::{
+    collections::{BTreeSet, HashSet},
+    sync::Arc,
+    time::Duration,
 };
 
-/// A replica's own copy of the directory, which exposes a restored database even when no relay is up.
-pub(crate) const DIRECTORY_COPY_FILE: &str = "published-directory";
-/// Versions are stored as signed integers and must be able to rise.
-const MAX_VERSION: u64 = 1 << 62;
-/// The audit log's action for a node that renews a retired key's credential from before a restoration.
-const LATE_RENEWAL_ACTION: &str = "renew-retired";
+use weir_directory::{Directory, KeyChain, LogPosition, Name, Scope, Update};
+use weir_enrollment::api::Refusal;
+
+use crate::{
+    account::{Account, list_changed_names},
+    branch::{Branch, Upload},
+    controller::{CONTROLLER_ACTOR, Controller},
+    entry::{AuditEntry, Recovery},
+    error::Error,
+    identities::{GroupNames, format_time, join_names},
+    import::{DIRECTORY_COPY_FILE, delete_earlier_state},
+    log_store::{Block, PAGE_SIZE, StoreStatus, append_blocks, load_blocks, save_signing_key},
+    snapshot::{Replay, Snapshot},
+    topology::{Change, compare_contents, create_change},
+    transaction::{Transaction, WriteMode},
+};
+
+/// Versions must be able to rise, and be printable as times.
+const MAX_VERSION: u64 = 1 << 47;
+/// A statement ends with the first entry that reaches this many blocks.
+const RESTORED_BLOCKS_PER_STATEMENT: usize = 256;
+
+/// What the holder of a copy of the log does next.
+pub(crate) enum CopyState {
+    /// The copy is a prefix of the log.
+    Included,
+    /// It waits for an admin.
+    Untrusted,
+    BlocksRequired {
+        sequence: u64,
+    },
+    TruncationRequired {
+        sequence: u64,
+    },
+}
+
+/// The holder of a copy.
+pub(crate) struct Source {
+    pub name: Name,
+    /// Whether what a retired key has signed is kept for an admin.
+    pub is_known: bool,
+}
+
+impl Source {
+    fn create_local() -> Self {
+        // No node has this name, since the topology refuses an apostrophe.
+        Self { name: "controller's-copy".parse().expect("the text is a name"), is_known: true }
+    }
+}
 
 impl Controller {
     pub(crate) async fn wait_until_caught_up(&self, timeout: Duration) -> Result<(), Refusal> {
@@ -36,220 +68,403 @@ impl Controller {
         self.wait_until_caught_up(self.config.catch_up_period + Duration::from_secs(2)).await
     }
 
-    /// Records that the database has everything in the directory of the node `name`.
-    pub(crate) fn record_report(&self, name: &Name) {
-        self.catch_up
-            .send_if_modified(|state| state.as_mut().is_some_and(|state| state.reporters.insert(name.clone())));
-    }
-
     /// Ends the catch-up if there is enough evidence.
-    pub(crate) async fn advance_catch_up(&self, heartbeat_count: u64) -> Result<(), Error> {
+    pub(crate) async fn advance_catch_up(&self, status: StoreStatus) -> Result<(), Error> {
         if self.catch_up.borrow().is_none() {
             return Ok(());
         }
-        self.recover_from_own_state().await?;
-        let directory = &self.get_snapshot().directory;
-        self.catch_up.send_if_modified(|state| {
-            let period = self.config.catch_up_period;
-            let Some(source) = state.as_ref().and_then(|it| it.find_evidence(directory, heartbeat_count, period))
-            else {
-                return false;
-            };
-            tracing::info!(event = "caught_up", source, version = directory.version());
-            *state = None;
-            true
-        });
-        Ok(())
+        self.read_own_copy().await?;
+        let (snapshot, period) = (self.get_snapshot(), self.config.catch_up_period);
+        let evidence =
+            self.catch_up.borrow().as_ref().and_then(|it| it.find_evidence(&snapshot.directory, status, period));
+        match evidence {
+            Some(source) if !self.branches.lock().await.has_upload_in_progress() => {
+                self.end_catch_up(CONTROLLER_ACTOR, source, |_, _| {}).await
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Ends the catch-up on an admin's word that the missing relays will not report.
     pub(crate) async fn skip_catch_up(&self, actor: &str) -> Result<(), Error> {
-        self.recover_from_own_state().await?;
-        let mut transaction = self.begin_recovery_transaction(actor).await?;
-        if let Err(state) = self.check_caught_up() {
+        let has_own_copy = self.log_copy.get_held_log().await.position.sequence > 0;
+        self.read_own_copy().await?;
+        let Err(state) = self.check_caught_up() else { return Ok(()) };
+        let record_skip = |transaction: &mut Transaction<'_>, recovery: &mut Recovery| {
             transaction.record_audit("skip-catch-up", "", state.to_string());
-            if transaction.base.directory.version() == 0 {
-                transaction.record_restoration(0).await?;
+            // Until a relay has enrolled, the replica's own copy is the only one.
+            if !has_own_copy || transaction.base.directory.enrolled_relays().next().is_some() {
+                let last_time =
+                    format_time(transaction.base.version().max(transaction.base.directory.version()) / 1000);
+                recovery.not_restored.push(format!(
+                    "any change after {last_time} that only the missing relays hold, until one of them returns"
+                ));
+                transaction.record_incomplete_log(u64::MAX, recovery);
+            }
+        };
+        self.end_catch_up(actor, "admin", record_skip).await
+    }
+
+    async fn end_catch_up(
+        &self,
+        actor: &str,
+        source: &'static str,
+        edit: impl Fn(&mut Transaction<'_>, &mut Recovery),
+    ) -> Result<(), Error> {
+        // It keeps a poll from adding to the catch-up after the write below.
+        let _branches = self.branches.lock().await;
+        let pending = self.catch_up.borrow().as_ref().map(|it| (it.directories.clone(), it.restored.clone()));
+        let Some((mut directories, restored)) = pending else { return Ok(()) };
+        directories.sort_by_key(|(_, directory)| std::cmp::Reverse(directory.version()));
+        let record_catch_up = |transaction: &mut Transaction<'_>| {
+            let mut recovery = Recovery { restored: restored.clone(), ..Recovery::default() };
+            for (source, directory) in &directories {
+                transaction.merge_directory(directory, source, true, &mut recovery);
+            }
+            edit(transaction, &mut recovery);
+            transaction.record_recovery(recovery);
+            if transaction.base.blocks.is_empty() {
                 transaction.require_signature();
             }
-            transaction.commit().await?;
-            self.catch_up.send_replace(None);
+            Ok(())
+        };
+        let ((), snapshot) = self.write(actor, WriteMode::Recovery, record_catch_up).await?;
+        delete_earlier_state(&mut *self.database.pool.acquire().await?, &self.state_directory).await?;
+        tracing::info!(event = "caught_up", source, version = snapshot.directory.version());
+        self.catch_up.send_replace(None);
+        Ok(())
+    }
+
+    async fn read_own_copy(&self) -> Result<(), Error> {
+        if self.catch_up.borrow().as_ref().is_some_and(|state| !state.has_read_own_copy) {
+            self.compare_own_copy().await?;
+            let update = self.state_directory.load_update(DIRECTORY_COPY_FILE);
+            let update = update.inspect_err(|error| tracing::warn!(event = "directory_copy_ignored", %error));
+            if let Ok(Some(update)) = update {
+                self.receive_directory(&Source::create_local(), update).await?;
+            }
+            self.catch_up.send_modify(|state| state.iter_mut().for_each(|state| state.has_read_own_copy = true));
         }
         Ok(())
     }
 
-    pub(crate) fn load_directory_copy(&self) -> Option<Directory> {
-        let update = self.state_directory.load_update(DIRECTORY_COPY_FILE);
-        let update = update.inspect_err(|error| tracing::warn!(event = "directory_copy_ignored", %error));
-        self.verify_upload(update.ok()??, false)
-    }
-
-    pub(crate) fn save_directory_copy(&self, directory: &Directory) -> Result<(), Error> {
-        Ok(self.state_directory.save_file(DIRECTORY_COPY_FILE, &directory.create_update(0, Scope::Full))?)
-    }
-
-    pub(crate) async fn is_known_directory(&self, digest: [u8; 32]) -> Result<bool, Error> {
-        let query = sqlx::query("SELECT 1 FROM known_directories WHERE digest = $1").bind(digest.to_vec());
-        Ok(query.fetch_optional(&self.database.pool).await?.is_some())
-    }
-
-    /// Returns whether a node may hold changes that the database lost before it retired the key that signed them. A
-    /// retired key may be stolen, so the directory must list the node's own keys.
-    pub(crate) async fn may_hold_lost_changes(
-        &self,
-        Credential { name, role, keys, .. }: &Credential,
-    ) -> Result<bool, Error> {
-        let (snapshot, mut connection) = (self.get_snapshot(), self.database.pool.acquire().await?);
-        let enrollment = load_record(&mut connection, name).await?.enrollment;
-        let has_renewed = enrollment.is_some_and(|row| row.key_index >= snapshot.authority.oldest_key_index);
-        let since = get_unix_seconds().saturating_sub(self.config.credential_lifetime.as_secs());
-        let query = sqlx::query("SELECT 1 FROM audit_log WHERE subject = $1 AND action = $2 AND recorded_at > $3");
-        let query = query.bind(name.as_str()).bind(LATE_RENEWAL_ACTION).bind(since as i64);
-        Ok(snapshot.directory.get_node(name.as_str()) == Some((*role, *keys))
-            && (!has_renewed
-                || was_restored_after(&mut connection, since).await?
-                || query.fetch_optional(&mut *connection).await?.is_some()))
-    }
-
-    /// Accepts a whole directory that is signed by one of this controller's keys.
-    pub(crate) fn verify_upload(&self, update: Update, allow_retired_key: bool) -> Option<Directory> {
-        let (authority, head) = (&self.get_snapshot().authority, &update.head);
-        let is_trusted = authority.chain().extends(&head.chain)
-            && (allow_retired_key || head.chain.newest_index() >= authority.oldest_key_index);
-        if !is_trusted || head.version > MAX_VERSION {
-            return None;
+    /// Returns the position of the replica's own copy, if it is a prefix of the log afterwards.
+    async fn compare_own_copy(&self) -> Result<Option<LogPosition>, Error> {
+        let mut blocks = None;
+        loop {
+            let position = self.log_copy.get_held_log().await.position;
+            match self.receive_log(&Source::create_local(), position, blocks.take()).await? {
+                CopyState::Included => return Ok(Some(position)),
+                CopyState::BlocksRequired { sequence } => {
+                    blocks = Some(self.log_copy.read_blocks(sequence).await.unwrap_or_default())
+                }
+                CopyState::TruncationRequired { sequence } if self.log_copy.truncate(sequence).await.is_ok() => {}
+                CopyState::TruncationRequired { .. } | CopyState::Untrusted => return Ok(None),
+            }
         }
-        Directory::apply_update(None, &KeyChain::new(authority.chain().root()), Scope::Full, update).ok()
     }
 
-    /// Makes the stored directory include everything in `other`, signing a new one only if neither includes the other.
-    pub(crate) async fn merge_directory(&self, other: &Directory, source: &str) -> Result<(), Error> {
-        let transaction = self.begin_recovery_transaction(CONTROLLER_ACTOR).await?;
-        // Many nodes upload the same directory at once.
-        if self.is_known_directory(other.head().compute_digest()).await? {
+    /// Brings the replica's own copy up to date.
+    pub(crate) async fn extend_own_copy(&self) -> Result<(), Error> {
+        while self.log_copy.get_held_log().await.is_writable
+            && self.check_caught_up().is_ok()
+            && let Some(position) = self.compare_own_copy().await?
+            && position != self.get_snapshot().position()
+        {
+            self.log_copy.start_append(self.load_transfer(&self.get_snapshot(), position).await?).await;
+        }
+        Ok(())
+    }
+
+    /// Loads the next blocks for a copy that ends at `position`.
+    pub(crate) async fn load_transfer(&self, snapshot: &Snapshot, position: LogPosition) -> Result<Vec<Block>, Error> {
+        if !snapshot.includes_position(position) || position == snapshot.position() {
+            return Ok(Vec::new());
+        }
+        let count = snapshot.count_transfer_blocks(position.sequence);
+        load_blocks(&mut *self.database.pool.acquire().await?, position.sequence, count).await
+    }
+
+    /// Compares the copy that ends at `end` with the log. `blocks` are those that the previous call required.
+    pub(crate) async fn receive_log(
+        &self,
+        source: &Source,
+        end: LogPosition,
+        mut blocks: Option<Vec<Block>>,
+    ) -> Result<CopyState, Error> {
+        if blocks.is_none() && self.get_snapshot().includes_position(end) {
+            return Ok(CopyState::Included);
+        }
+        let (mut branches, name) = (self.branches.lock().await, &source.name);
+        loop {
+            let (stored, upload) = (self.get_snapshot(), branches.uploads.remove(name).filter(|it| it.end == end));
+            branches.remove_settled(&stored);
+            if stored.includes_position(end) {
+                return Ok(CopyState::Included);
+            } else if let Some(&sequence) = stored.known_hashes.get(&end.hash).filter(|it| **it < end.sequence) {
+                return Ok(CopyState::TruncationRequired { sequence });
+            } else if branches.untrusted_logs.get(name).is_some_and(|(position, _)| *position == end) {
+                return Ok(CopyState::Untrusted);
+            } else if upload.is_none() && !branches.has_upload_slot() {
+                return Err(self.check_caught_up().err().unwrap_or(Refusal::Unavailable).into());
+            }
+            let empty = Snapshot::create_empty(&self.key_file);
+            let base = if end.sequence > stored.position().sequence { &stored } else { &empty };
+            let mut upload = upload.unwrap_or_else(|| Upload::new(end, base, &self.key_file));
+            let is_complete = match blocks.take() {
+                Some(blocks) if blocks.first().is_none_or(|first| first.previous == upload.position()) => {
+                    !upload.add_blocks(blocks, &stored, &self.key_file)
+                }
+                Some(blocks) if blocks[0].previous.sequence == upload.position().sequence => {
+                    // The copy does not continue the stored log, so all of it is needed to find where they part.
+                    let is_damaged = upload.position().sequence == 0 || upload.position() != stored.position();
+                    if !is_damaged {
+                        upload = Upload::new(end, &empty, &self.key_file);
+                    }
+                    is_damaged
+                }
+                _ => false,
+            };
+            if !is_complete {
+                let sequence = upload.position().sequence;
+                branches.uploads.insert(name.clone(), upload);
+                return Ok(CopyState::BlocksRequired { sequence });
+            }
+            let mut branch = upload.into_branch();
+            if branch.head.position() == branch.base.position() {
+                return Ok(CopyState::TruncationRequired { sequence: branch.shared_count.min(end.sequence - 1) });
+            }
+            self.advance_base(&mut branch, &stored).await?;
+            let (head, key_index) = (branch.head.position(), branch.head.directory.head().chain.newest_index());
+            if key_index < stored.authority.oldest_key_index {
+                if source.is_known {
+                    tracing::error!(event = "untrusted_copy", source = %name, key_index);
+                    branches.untrusted_logs.insert(name.clone(), (end, Arc::new(branch)));
+                }
+                return Ok(CopyState::Untrusted);
+            }
+            self.restore_branch(&branch, name).await?;
+            if head != end {
+                let is_included = self.get_snapshot().includes_position(head);
+                let sequence = if is_included { head.sequence } else { branch.shared_count };
+                return Ok(CopyState::TruncationRequired { sequence: sequence.min(end.sequence - 1) });
+            }
+        }
+    }
+
+    /// Moves the base of `branch` to the newest state of the stored log that the branch has merged, if that is later.
+    async fn advance_base(&self, branch: &mut Branch, stored: &Snapshot) -> Result<(), Error> {
+        let unshared = stored.blocks.iter().enumerate().skip(branch.shared_count as usize);
+        let merged = unshared.filter(|(_, summary)| branch.head.known_hashes.contains_key(&summary.hash));
+        let Some((last_index, _)) = merged.last().filter(|(_, summary)| summary.version > branch.base.version()) else {
+            return Ok(());
+        };
+        let (mut replay, mut merged_audit) =
+            (Replay::new(&Snapshot::create_empty(&self.key_file), &self.key_file), HashSet::new());
+        while let Some(count @ 1..) = (last_index as u64 + 1).checked_sub(replay.position.sequence) {
+            let mut connection = self.database.pool.acquire().await?;
+            let blocks = load_blocks(&mut connection, replay.position.sequence, count.min(PAGE_SIZE)).await?;
+            for block in Some(&blocks).filter(|blocks| !blocks.is_empty()).ok_or(Refusal::Unavailable)? {
+                let entry = replay
+                    .apply_block(block, &self.key_file)?
+                    .filter(|_| replay.position.sequence > branch.shared_count);
+                merged_audit
+                    .extend(entry.into_iter().flat_map(|it| it.audit).map(|it| AuditEntry { sequence: 0, ..it }));
+            }
+        }
+        branch.audit.retain(|entry| !merged_audit.remove(&AuditEntry { sequence: 0, ..entry.clone() }));
+        branch.base = replay.snapshot;
+        Ok(())
+    }
+
+    async fn restore_branch(&self, branch: &Branch, source: &Name) -> Result<(), Error> {
+        let is_appended = self.append_branch(branch).await?;
+        let version = branch.head.directory.version();
+        tracing::warn!(event = "directory_recovered", %source, version, is_fork = !is_appended);
+        let description =
+            format!("log blocks {} to {}, from {source}", branch.shared_count + 1, branch.head.position().sequence);
+        // An entry would make the log differ from a longer copy, so it waits for the end of the catch-up.
+        if is_appended
+            && self
+                .catch_up
+                .send_if_modified(|it| it.as_mut().map(|it| it.restored.push(description.clone())).is_some())
+        {
             return Ok(());
         }
-        Self::commit_merge(transaction, other, source).await
-    }
-
-    async fn commit_merge(mut transaction: Transaction<'_>, other: &Directory, source: &str) -> Result<(), Error> {
-        let (base, clock) = (transaction.base.clone(), transaction.load_edit_clock().await?);
-        let branch = Snapshot::new(base.authority.clone(), other.clone(), transaction.key_file(), None);
-        let first_version = find_first_difference(&base.contents, &branch.contents).unwrap_or(MAX_VERSION);
-        let versions = EditVersions::load(transaction.connection(), &clock, first_version).await?;
-        let is_newer = other.version() > base.directory.version();
-        let (newer, older) = if is_newer { (other, &base.directory) } else { (&base.directory, other) };
-        let mut contents = newer.contents().clone();
-        // This makes the result reachable by a delta from either branch, and `Merge` then decides its values.
-        contents.merge_branch(older.contents(), older.version(), &|version| versions.resolve_merge(version));
-        let merge = Merge { transaction: &mut transaction, versions: &versions, own: &base, other: &branch };
-        merge.merge_fields(&mut contents).await?;
-
-        let authority = &mut transaction.authority;
-        authority.oldest_key_index = authority.oldest_key_index.max(other.head().oldest_key_index);
-        let is_fork = contents.has_edits()
-            || authority.controllers != newer.head().controllers
-            || older.head().oldest_key_index > newer.head().oldest_key_index
-            || (older.version() == newer.version() && older.head() != newer.head());
-        let directory = if is_fork {
-            let merged = transaction.sign_directory(&contents, newer.version().max(clock.latest_version));
-            let query = sqlx::query("INSERT INTO merges VALUES ($1, $2)");
-            query.bind(merged.version() as i64).bind(older.version() as i64).execute(transaction.connection()).await?;
-            Some(merged)
-        } else {
-            is_newer.then(|| other.clone())
+        let record_branch = |transaction: &mut Transaction<'_>| {
+            let mut recovery = Recovery { restored: vec![description.clone()], ..Recovery::default() };
+            transaction.merge_branch(branch, &mut recovery);
+            transaction.record_recovery(recovery);
+            Ok(())
         };
-        if directory.is_some() {
-            tracing::warn!(event = "directory_recovered", source, version = other.version(), is_fork);
-            transaction.record_audit("recover", source, format!("directory version {}", other.version()));
-            transaction.record_restoration(other.version()).await?;
-        }
-        transaction.record_known_directory(other).await?;
-        transaction.commit_directory(directory).await.map(drop)
+        self.write(CONTROLLER_ACTOR, WriteMode::Recovery, record_branch).await.map(drop)
     }
 
-    async fn recover_from_own_state(&self) -> Result<(), Error> {
-        self.merge_own_directory().await?;
-        if has_unrecorded_restoration(&mut *self.database.pool.acquire().await?).await? {
-            let mut transaction = self.begin_recovery_transaction(CONTROLLER_ACTOR).await?;
-            transaction.record_restoration(0).await?;
-            transaction.record_audit("recover", "", "the database is a restored backup");
-            transaction.commit().await?;
+    /// Returns false if the stored log has an entry that `branch` lacks.
+    async fn append_branch(&self, branch: &Branch) -> Result<bool, Error> {
+        let mut guard = self.lock_snapshot().await?;
+        save_signing_key(&mut guard.connection, &self.key_file, &self.get_snapshot().authority).await?;
+        loop {
+            let stored = self.get_snapshot();
+            if stored.includes_position(branch.head.position()) {
+                return Ok(true);
+            }
+            let index = stored.position().sequence.checked_sub(branch.shared_count).ok_or(Refusal::Unavailable)?;
+            if !branch.head.includes_position(stored.position()) {
+                return Ok(false);
+            }
+            let mut blocks = &branch.blocks[index as usize..];
+            while !blocks.is_empty() {
+                let mut candidates = blocks.iter().enumerate().skip(RESTORED_BLOCKS_PER_STATEMENT);
+                let count = candidates.find(|(_, it)| !it.is_continued).map_or(blocks.len(), |(index, _)| index + 1);
+                // Another replica may be restoring the same blocks.
+                let is_appended = append_blocks(&mut guard.connection, &blocks[..count], false).await?;
+                blocks = if is_appended { &blocks[count..] } else { &[] };
+            }
+            self.synchronize_snapshot(&mut guard).await?;
         }
-        Ok(())
     }
 
-    async fn merge_own_directory(&self) -> Result<(), Error> {
-        let get_pending = |state: &CatchUp| Some((state.own_directory.clone()?, state.is_rollback, state.started_at));
-        let pending = self.catch_up.borrow().as_ref().and_then(get_pending);
-        let Some((directory, is_rollback, started_at)) = pending else { return Ok(()) };
-        let is_known = self.is_known_directory(directory.head().compute_digest()).await?;
-        if is_rollback || !is_known {
-            // One write, since any write can hide the fall of `write_count` from another replica.
-            let mut transaction = self.begin_recovery_transaction(CONTROLLER_ACTOR).await?;
-            if is_rollback {
-                transaction.record_restoration(MAX_VERSION).await?;
-                transaction.record_audit("recover", "", "the database lost writes");
-            }
-            if is_known {
-                transaction.commit().await?;
-            } else {
-                Self::commit_merge(transaction, &directory, "").await?;
-            }
+    /// Returns whether the controller has the directory with `digest`, so that it needs no upload.
+    pub(crate) fn has_directory(&self, digest: [u8; 32]) -> bool {
+        let is_match = |directory: &Directory| directory.head().compute_digest() == digest;
+        self.get_snapshot().known_hashes.contains_key(&digest)
+            || self.catch_up.borrow().iter().any(|state| state.directories.iter().any(|(_, it)| is_match(it)))
+    }
+
+    /// Returns whether the controller has all of the whole directory `update` afterwards.
+    pub(crate) async fn receive_directory(&self, source: &Source, update: Update) -> Result<bool, Error> {
+        let (mut branches, stored) = (self.branches.lock().await, self.get_snapshot());
+        if self.has_directory(update.head.compute_digest()) {
+            return Ok(true);
         }
-        self.catch_up.send_modify(|state| {
-            if let Some(state) = state.as_mut().filter(|state| state.started_at == started_at) {
-                state.own_directory = None;
+        let (authority, key_index) = (&stored.authority, update.head.chain.newest_index());
+        if !authority.chain().extends(&update.head.chain) || update.head.version > MAX_VERSION {
+            return Ok(false);
+        }
+        let root = KeyChain::new(authority.chain().root());
+        let Ok(directory) = Directory::apply_update(None, &root, Scope::Full, update) else { return Ok(false) };
+        if key_index >= authority.oldest_key_index {
+            let entry = (source.name.clone(), directory.clone());
+            if self.catch_up.send_if_modified(|it| it.as_mut().map(|state| state.directories.push(entry)).is_some()) {
+                return Ok(true);
             }
-        });
-        Ok(())
+            return self.restore_directory(&directory, &source.name, true).await.map(|()| true);
+        }
+        // Without a further revocation, the node takes the controller's directory.
+        let is_needed = directory.version() > stored.directory.version()
+            || stored.contents().drops_revocation_of(directory.contents());
+        if is_needed
+            && source.is_known
+            && branches.untrusted_directories.insert(source.name.clone(), directory.clone()).is_none()
+        {
+            tracing::error!(event = "untrusted_copy", source = %source.name, key_index);
+        }
+        // Nodes refuse a directory that lacks one of their revocations, so they would miss all later ones. Whoever has
+        // most of the relays can stop the network anyway.
+        let is_holder = |(name, _): &(&Name, _)| {
+            branches.untrusted_directories.get(*name).is_some_and(|it| it.head() == directory.head())
+        };
+        let holder_count = stored.directory.enrolled_relays().filter(is_holder).count();
+        if 2 * holder_count <= stored.directory.enrolled_relays().count() || self.check_caught_up().is_err() {
+            return Ok(false);
+        }
+        self.restore_directory(&directory, &source.name, false).await.map(|()| true)
+    }
+
+    async fn restore_directory(&self, directory: &Directory, source: &Name, is_trusted: bool) -> Result<(), Error> {
+        let record_directory = |transaction: &mut Transaction<'_>| {
+            let mut recovery = Recovery::default();
+            transaction.merge_directory(directory, source, is_trusted, &mut recovery);
+            transaction.record_recovery(recovery);
+            Ok(())
+        };
+        self.write(CONTROLLER_ACTOR, WriteMode::Recovery, record_directory).await.map(drop)
+    }
+
+    /// Returns the copies that wait for an admin.
+    pub(crate) async fn list_untrusted_copies(&self) -> UntrustedCopies {
+        let mut branches = self.branches.lock().await;
+        branches.remove_settled(&self.get_snapshot());
+        let logs = branches.untrusted_logs.iter().map(|(name, (_, branch))| (name.clone(), branch.clone()));
+        let mut logs: Vec<_> = logs.collect();
+        logs.sort_by_key(|(_, branch)| std::cmp::Reverse(branch.head.position().sequence));
+        UntrustedCopies { logs, directories: branches.untrusted_directories.clone().into_iter().collect() }
+    }
+}
+
+/// Each with its source. The longest log comes first.
+pub(crate) struct UntrustedCopies {
+    pub logs: Vec<(Name, Arc<Branch>)>,
+    pub directories: Vec<(Name, Directory)>,
+}
+
+impl UntrustedCopies {
+    pub fn iter_sources(&self) -> impl Iterator<Item = &Name> {
+        self.logs.iter().map(|(name, _)| name).chain(self.directories.iter().map(|(name, _)| name))
     }
 }
 
 impl Transaction<'_> {
-    /// After a retirement, only a node whose keys the directory lists can bring the changes that a restoration lost.
-    /// A database that began from the key alone lists only the nodes that have enrolled since, until its first merge.
-    pub async fn check_merge_survives_retirement(&mut self) -> Result<(), Error> {
-        let statement = "SELECT 1 FROM audit_log WHERE sequence = 1 AND action = 'skip-catch-up' AND NOT EXISTS \
-                         (SELECT 1 FROM audit_log WHERE action = 'recover' AND detail LIKE 'directory version %')";
-        if !self.restoration.is_recent(self.now)
-            || sqlx::query(statement).fetch_optional(self.connection()).await?.is_none()
-        {
-            return Ok(());
+    pub fn merge_untrusted_copies(&mut self, copies: &UntrustedCopies) {
+        let mut recovery = Recovery::default();
+        for (source, branch) in &copies.logs {
+            if self.merge_branch(branch, &mut recovery) {
+                recovery.restored.push(format!("log blocks that a retired key has signed, from {source}"));
+            }
         }
-        let enrolled_count = self.base.directory.enrolled_relays().count();
-        if enrolled_count > 0 && enrolled_count == self.contents().relays.iter().count() {
-            return Ok(());
+        for (source, directory) in &copies.directories {
+            self.merge_directory(directory, source, true, &mut recovery);
         }
-        let message = "nothing was retired, because the controller started from `network-key` alone and the relays' \
-                       directory could never be merged afterwards; start one of the former relays, or enroll each relay of \
-                       the topology again";
-        Err(refuse_input(None, message).into())
+        self.record_recovery(recovery);
     }
 
-    /// A node that has been down since a restoration may renew before it polls, and must still be able to upload.
-    /// Only the first renewal counts, so a replay of `signed` does not extend the trust in a retired key.
-    pub async fn record_late_renewal(&mut self, signed: &SignedCredential, record: &Record) -> Result<(), Error> {
-        let Credential { name, role, issued_at, .. } = &*signed.credential;
-        if *role != Role::Client
-            && record.enrollment.as_ref().map_or(signed.key_index, |row| row.key_index)
-                < self.authority.oldest_key_index
-            && was_restored_after(self.connection(), issued_at.saturating_sub(1)).await?
-        {
-            self.record_audit(LATE_RENEWAL_ACTION, name.as_str(), format!("{role}, key {}", signed.key_index));
+    /// Describes all that this write changes in the topology and the accounts.
+    pub fn describe_changes(&self) -> Vec<Change> {
+        let describe_account = |account: Option<&Account>, group_names: &GroupNames<'_>| {
+            let account = account?;
+            let groups = join_names(&group_names.get_names(&account.get_effective_groups()));
+            let devices: Vec<_> = account
+                .devices
+                .iter()
+                .map(|it| format!("{} of {}", it.name, format_time(it.generation / 1000)))
+                .collect();
+            let (devices, token_count) = (devices.join(", "), account.iter_valid_invitations(self.now).count());
+            Some(match account.is_revoked {
+                true => "revoked".into(),
+                false => format!("groups [{groups}], devices [{devices}], unused tokens {token_count}"),
+            })
+        };
+        let (base, mut changes) = (self.base, compare_contents(self.base.contents(), &self.contents));
+        let group_names = [base.contents(), &self.contents].map(GroupNames::new);
+        let entries = self.contents.identities.iter_differences(&base.contents().identities);
+        let mut names: BTreeSet<_> = entries.map(|(name, ..)| name.clone()).collect();
+        names.extend(list_changed_names(&base.accounts, &self.accounts));
+        for name in names {
+            let (before, after) = (base.get_account(&name), self.get_account(&name));
+            let kind = after.or(before).map_or("name", |account| account.kind.as_str());
+            let before = describe_account(before, &group_names[0]);
+            let after = describe_account(after, &group_names[1]).or(before.is_none().then(|| "revoked".into()));
+            changes.extend(create_change(kind, name.as_str(), before, after));
         }
-        Ok(())
+        let [before, after] = [&base.authority, &self.authority].map(|it| Some(it.controllers.join(" ")));
+        changes.extend(create_change("controllers", "", before, after));
+        changes
     }
 
-    async fn record_restoration(&mut self, generation: u64) -> Result<(), Error> {
-        let now = self.now;
-        record_restoration(self.connection(), generation, now).await
+    /// Adds `recovery` to the audit log and to the report of `weir admin recover`, unless it is empty.
+    fn record_recovery(&mut self, recovery: Recovery) {
+        if recovery.restored.is_empty() && recovery.not_restored.is_empty() {
+            return;
+        }
+        recovery.restored.iter().for_each(|description| self.record_audit("recover", "", description));
+        recovery.not_restored.iter().for_each(|description| self.record_audit("not-restored", "", description));
+        // One restoration can take several entries, as its relays return.
+        let previous = self.base.recovery.as_deref().filter(|it| self.is_recent(it.recorded_at));
+        let mut report = Recovery { recorded_at: self.now, ..previous.cloned().unwrap_or_default() };
+        report.restored.extend(recovery.restored);
+        report.not_restored.extend(recovery.not_restored);
+        self.marks.restored_at = self.now;
+        self.entry.recoveries = vec![report];
     }
-}
-
-/// `skip-catch-up` counts too, because it leaves the same directories unmerged.
-pub(crate) async fn was_restored_after(connection: &mut AnyConnection, time: UnixSeconds) -> Result<bool, Error> {
-    let statement = "SELECT 1 FROM network WHERE restored_at > $1 \
-                     OR EXISTS (SELECT 1 FROM audit_log WHERE action = 'skip-catch-up' AND recorded_at > $1)";
-    Ok(sqlx::query(statement).bind(time as i64).fetch_optional(connection).await?.is_some())
 }

@@ -1,25 +1,25 @@
 //! The HTTPS API: accepts connections, authenticates callers and dispatches requests.
 
-use std::{
-    net::SocketAddr,
-    sync::{Arc, atomic::Ordering},
-    time::Duration,
-};
+use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use http_body_util::{BodyExt, Limited};
-use hyper::{Response, StatusCode, body::Bytes, header::AUTHORIZATION};
+use hyper::{
+    Response, StatusCode,
+    body::Bytes,
+    header::{AUTHORIZATION, USER_AGENT},
+};
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::{
     sync::{Semaphore, watch},
     time::timeout,
 };
-use weir_directory::{AdmissionError, Endorsement, Role, Signed, SignedCredential, StateDirectory, VerifyingKey};
+use weir_directory::{AdmissionError, Endorsement, Name, Role, Signed, SignedCredential, StateDirectory, VerifyingKey};
 use weir_enrollment::{
     accept_caller,
     api::{
         ACCESS_PATH, ENDORSE_PATH, ENROLL_PATH, EnrollRequest, FETCH_PATH, FetchReply, Grant, MAX_POLL_WAIT, POLL_PATH,
-        PollReply, PollRequest, RENEW_PATH, REPORT_INTERVAL, REPORT_PATH, Refusal, decode_authorization,
-        has_heartbeats,
+        PollReply, PollRequest, RENEW_PATH, REPORT_INTERVAL, REPORT_PATH, Refusal, USER_AGENT_PREFIX,
+        decode_authorization, has_heartbeats,
     },
     get_unix_seconds,
 };
@@ -30,7 +30,7 @@ use crate::{
     config::ControllerConfig,
     controller::Controller,
     database::check_database_setting,
-    enrollment_queue::EnrollmentQueue,
+    enrollment_queue::{CredentialRequest, EnrollmentQueue},
     error::{Error, refuse_input},
     freshness::CheckSchedule,
     http_connection::{Request, serve_request},
@@ -73,7 +73,7 @@ impl Server {
     ) -> Result<Self, Error> {
         let listener_config = ListenerConfig::new([config.listen]);
         check_database_setting(&config, &state_directory)?;
-        let controller = Arc::new(Controller { is_serving: true, ..Controller::open(config, state_directory).await? });
+        let controller = Arc::new(Controller::open(config, state_directory).await?.into_serving());
         controller.database.record_backend(&controller.state_directory);
         let maintenance = Maintenance::start(controller.clone(), metrics.clone()).await?;
         Ok(Self { listener: Listener::bind(listener_config).await?, controller, maintenance, metrics })
@@ -133,16 +133,17 @@ struct Caller<'a> {
     address: Option<SocketAddr>,
     /// Held until the caller has shown a credential or a token, so that the listener bounds anonymous connections.
     permit: HandshakePermit,
-    /// The controller's, from before the TLS handshake.
-    write_count: u64,
+    /// The log's, from before the TLS handshake.
+    start_version: u64,
 }
 
 async fn serve_connection(shared: &Shared, incoming: Incoming, permit: HandshakePermit) {
     let (controller, address) = (&*shared.controller, incoming.socket.peer_address().ok());
-    let (snapshot, write_count) = (controller.get_snapshot(), controller.write_count.load(Ordering::Relaxed));
+    let snapshot = controller.get_snapshot();
     let Ok((stream, tls_key)) = accept_caller(incoming, &snapshot.authority).await else { return };
+    let start_version = snapshot.version();
     drop(snapshot);
-    let caller = &Caller { shared, controller, tls_key, address, permit, write_count };
+    let caller = &Caller { shared, controller, tls_key, address, permit, start_version };
     let answer_request = |request: Request| (has_heartbeats(request.uri().path()), caller.route_request(request));
     if let Err(error) = serve_request(stream, answer_request).await {
         tracing::debug!(event = "connection_failed", %error);
@@ -203,6 +204,7 @@ impl Caller<'_> {
     }
 
     async fn handle_enroll(&self, request: Request) -> Result<Grant, Error> {
+        let version = read_version(&request);
         let request: EnrollRequest = read_body(request, MAX_ENROLL_REQUEST_SIZE).await?;
         if request.keys.signing != self.tls_key {
             return Err(AdmissionError::KeyMismatch.into());
@@ -210,16 +212,17 @@ impl Caller<'_> {
         self.controller.check_token(&request).await?;
         self.permit.release();
         self.controller.wait_for_startup().await?;
-        let grant = self.shared.enrollments.enroll_node(self.controller, request).await?;
-        self.controller.poll_contacts.wait_for_relay(self.controller.get_snapshot().directory.version()).await;
-        Ok(grant)
+        self.shared.enrollments.issue_grant(self.controller, CredentialRequest::Enrollment(request), 0, version).await
     }
 
     async fn handle_renew(&self, request: Request) -> Result<Grant, Error> {
-        let signed = self.authenticate_node(&request)?;
+        let (signed, version) = (self.authenticate_node(&request)?, read_version(&request));
         let held_version = read_body(request, MAX_ENROLL_REQUEST_SIZE).await?;
         self.controller.check_caught_up()?;
-        self.shared.renewals.renew_node(self.controller, signed, held_version).await
+        self.shared
+            .renewals
+            .issue_grant(self.controller, CredentialRequest::Renewal(signed), held_version, version)
+            .await
     }
 
     async fn handle_fetch(&self, request: Request) -> Result<FetchReply, Error> {
@@ -269,14 +272,7 @@ impl Caller<'_> {
         self.permit.release();
         let options = RequestOptions::parse_query(request.uri().query().unwrap_or_default());
         let request: AdminRequest = read_body(request, MAX_AUTHENTICATED_REQUEST_SIZE).await?;
-        // An earlier attempt of such a request may have signed the directory.
-        let previous_version =
-            if request.is_single_write() { 0 } else { self.controller.get_snapshot().directory.version() };
-        let response = self.controller.handle_admin_request(&certificate, request, options, self.write_count).await?;
-        if response.status.directory_version > previous_version {
-            self.controller.poll_contacts.wait_for_relay(response.status.directory_version).await;
-        }
-        Ok(response)
+        self.controller.handle_admin_request(&certificate, request, options, self.start_version).await
     }
 
     /// Checks what a restored database cannot get wrong: the signature, possession of the key, and known revocations.
@@ -287,7 +283,7 @@ impl Caller<'_> {
         if credential.keys.signing != self.tls_key {
             return Err(AdmissionError::KeyMismatch.into());
         }
-        if credential.generation < snapshot.contents.get_minimum_generation(credential.name.as_str()) {
+        if snapshot.contents().is_revoked(&credential.name, credential.generation) {
             return Err(AdmissionError::Revoked.into());
         }
         // Until then an expired node may poll, because its renewal can depend on the catch-up.
@@ -304,6 +300,10 @@ impl Caller<'_> {
 fn read_authorization<T: DeserializeOwned>(request: &Request) -> Result<T, AdmissionError> {
     let header = request.headers().get(AUTHORIZATION);
     header.and_then(|header| decode_authorization(header.as_bytes())).ok_or(AdmissionError::InvalidSignature)
+}
+
+fn read_version(request: &Request) -> Option<Name> {
+    request.headers().get(USER_AGENT)?.to_str().ok()?.strip_prefix(USER_AGENT_PREFIX)?.parse().ok()
 }
 
 async fn read_body<T: DeserializeOwned>(request: Request, max_size: usize) -> Result<T, Refusal> {

@@ -1,91 +1,236 @@
-//! The committed signing state, and the controller's view of its directory.
-//!
-//! In that view, a technician whom nodes know only by an encrypted record has an ordinary entry. Such an entry is
-//! published once it is edited, because nodes must then enforce it.
-//!
-//! An admin's entry has [`ADMIN_GROUPS`] only in that view. In the directory, an entry with groups is a technician's,
-//! and an admin has a mark instead.
+//! The network's state after a prefix of the log. Copies share what they have in common.
 
-use aws_lc_rs::hmac;
+use std::{cmp::Ordering, sync::Arc};
+
+use imbl::{OrdMap, OrdSet, Vector};
 use weir_directory::{
-    Authority, Contents, Directory, EnrollmentRecord, GroupId, IdentityOverride, Name, RecordKey, Table, UnixSeconds,
-    encode,
+    Authority, Contents, Directory, GroupId, KeyChain, LogBlock, LogPosition, Name, Scope, Signed, UnixSeconds,
 };
 
 use crate::{
+    account::{Account, Accounts},
+    entry::{Delivery, LogEntry, Marks, Recovery},
+    error::Error,
     key_file::KeyFile,
-    records::{ADMIN_GROUPS, Enrollment},
 };
 
 /// Longer than a node's report counts as recent.
 const HISTORY_SECONDS: u64 = 30;
+const SMALL_TRANSFER_SIZE: u64 = 64 << 10;
 
-/// The directory of an empty database has version 0 and is never served.
+#[derive(Clone)]
 pub(crate) struct Snapshot {
+    /// The replica's signing key, which is newer than the directory's if a restoration has lost a rotation.
     pub authority: Authority,
+    /// That of an empty log has version 0 and is never served.
     pub directory: Directory,
-    /// The controller's view of `directory`.
-    pub contents: Contents,
-    /// The generation and groups of each name's newest record.
-    pub enrollments: Table<IdentityOverride>,
+    pub accounts: Accounts,
+    pub marks: Marks,
+    /// By command id.
+    pub deliveries: OrdMap<i64, Delivery>,
+    /// The number of blocks before the entry of each command.
+    pub commands: OrdMap<i64, u64>,
+    /// The digest of every directory so far, and [`LogEntry::merged_hashes`].
+    pub known_hashes: OrdMap<[u8; 32], u64>,
+    /// Every id that a group has had.
+    pub group_ids: OrdSet<GroupId>,
+    /// When each grant ends, with its account's name.
+    pub grant_expiries: OrdSet<(UnixSeconds, Name)>,
+    pub recovery: Option<Arc<Recovery>>,
+    pub blocks: Vector<BlockSummary>,
     /// The version and issue time of `directory`, of the recent ones, and of the one before those.
     pub history: Vec<(u64, UnixSeconds)>,
-    record_key: RecordKey,
-    token_groups_key: hmac::Key,
+}
+
+/// The numbers are those after the last complete entry, except for `total_size`.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct BlockSummary {
+    pub hash: [u8; 32],
+    pub version: u64,
+    pub audit_sequence: u64,
+    /// Of the latest entry that holds an admin's command.
+    pub command_version: u64,
+    total_size: u64,
 }
 
 impl Snapshot {
-    /// The records that `ancestor` has are not decrypted again.
-    pub fn new(authority: Authority, directory: Directory, key_file: &KeyFile, ancestor: Option<&Self>) -> Self {
-        let (base, mut enrollments) =
-            ancestor.map(|it| (it.directory.contents().clone(), it.enrollments.clone())).unwrap_or_default();
-        let record_key = key_file.derive_record_key();
-        directory.contents().decrypt_records(&record_key, &base, &mut enrollments);
-        let mut contents = directory.contents().clone();
-        for name in contents.list_admins() {
-            let minimum_generation = contents.get_minimum_generation(name.as_str());
-            let entry = IdentityOverride { minimum_generation, groups: Some(ADMIN_GROUPS.to_vec()) };
-            contents.identities.insert_with_version(name.clone(), contents.identities.get_version(&name), entry);
-        }
-        let published = std::mem::replace(&mut contents.identities, enrollments.clone());
-        contents.identities.merge_changes(published);
-        let (previous, issued_at) = (ancestor.map_or(&[][..], |it| &it.history), directory.head().issued_at);
-        let first_index = previous.iter().rposition(|(_, time)| time + HISTORY_SECONDS < issued_at).unwrap_or(0);
-        let history = [&previous[first_index..], &[(directory.version(), issued_at)]].concat();
-        let token_groups_key = key_file.derive_token_groups_key();
-        Self { authority, directory, contents, enrollments, history, record_key, token_groups_key }
-    }
-
-    /// See [`Contents::mark_token_groups`]. `groups` are sorted.
-    pub fn compute_token_groups_tag(&self, name: &Name, groups: &[GroupId]) -> hmac::Tag {
-        hmac::sign(&self.token_groups_key, &encode(&(name, groups)))
-    }
-
-    /// Returns whether the name's newest record is that of `enrollment`.
-    pub fn has_record(&self, Enrollment { subject, keys, .. }: &Enrollment) -> bool {
-        let (name, generation) = (&subject.name, subject.generation);
-        let newest = self.enrollments.get(name.as_str()).filter(|entry| entry.minimum_generation == generation);
-        newest.and_then(|entry| entry.groups.as_deref()).is_some_and(|groups| {
-            self.directory.contents().has_record(&self.record_key, &EnrollmentRecord { name, generation, keys, groups })
-        })
-    }
-
     pub fn create_empty(key_file: &KeyFile) -> Self {
-        let directory = key_file.authority.sign_directory(Contents::default(), 0, 0, 0);
-        Self::new(key_file.authority.clone(), directory, key_file, None)
+        Self {
+            authority: key_file.authority.clone(),
+            directory: key_file.authority.sign_directory(Contents::default(), 0, 0, 0),
+            accounts: Accounts::new(),
+            marks: Marks::default(),
+            deliveries: OrdMap::new(),
+            commands: OrdMap::new(),
+            known_hashes: OrdMap::new(),
+            group_ids: OrdSet::new(),
+            grant_expiries: OrdSet::new(),
+            recovery: None,
+            blocks: Vector::new(),
+            history: Vec::new(),
+        }
+    }
+
+    pub fn contents(&self) -> &Contents {
+        self.directory.contents()
+    }
+
+    pub fn get_account(&self, name: &Name) -> Option<&Account> {
+        self.accounts.get(name).map(Arc::as_ref)
+    }
+
+    pub fn position(&self) -> LogPosition {
+        LogPosition { sequence: self.blocks.len() as u64, hash: self.get_last_summary().hash }
+    }
+
+    pub fn version(&self) -> u64 {
+        self.get_last_summary().version
+    }
+
+    pub fn get_last_summary(&self) -> BlockSummary {
+        self.blocks.last().copied().unwrap_or_default()
+    }
+
+    /// Returns `None` unless the log that ends at `position` is a prefix of this one.
+    pub fn find_summary(&self, position: LogPosition) -> Option<BlockSummary> {
+        let Some(index) = position.sequence.checked_sub(1) else { return Some(BlockSummary::default()) };
+        self.blocks.get(usize::try_from(index).ok()?).copied().filter(|summary| summary.hash == position.hash)
+    }
+
+    pub fn includes_position(&self, position: LogPosition) -> bool {
+        self.find_summary(position).is_some()
+    }
+
+    /// Returns how many of the blocks after the first `sequence` make up one transfer.
+    pub fn count_transfer_blocks(&self, sequence: u64) -> u64 {
+        let get_size = |sequence: u64| sequence.checked_sub(1).map_or(0, |it| self.blocks[it as usize].total_size);
+        let has_room = |next: &u64| get_size(*next) - get_size(sequence) < LogBlock::TRANSFER_SIZE as u64;
+        (sequence..self.blocks.len() as u64).take_while(has_room).count() as u64
+    }
+
+    /// Returns whether the blocks after `position` take a few packets at most.
+    pub fn is_small_transfer(&self, position: LogPosition) -> bool {
+        let missing_size = self.find_summary(position).map(|it| self.get_last_summary().total_size - it.total_size);
+        missing_size.is_some_and(|size| size <= SMALL_TRANSFER_SIZE)
+    }
+
+    /// Returns the number of blocks before the entry that holds the audit entry `sequence`.
+    pub fn find_audit_entry(&self, sequence: u64) -> u64 {
+        let partition = |is_before: &dyn Fn(&BlockSummary) -> bool| {
+            self.blocks
+                .binary_search_by(|it| if is_before(it) { Ordering::Less } else { Ordering::Greater })
+                .unwrap_or_else(|it| it)
+        };
+        let previous_index = partition(&|summary| summary.audit_sequence < sequence).checked_sub(1);
+        // An entry's earlier blocks have the version of the entry before it.
+        match previous_index.map_or(0, |index| self.blocks[index].version) {
+            0 => 0,
+            version => partition(&|summary| summary.version < version) as u64 + 1,
+        }
+    }
+
+    /// Returns the snapshot on which the log's next entry builds. Before the first entry, this one may hold the state
+    /// of an earlier release.
+    pub fn get_logged_state(&self, key_file: &KeyFile) -> Self {
+        if self.blocks.is_empty() { Self::create_empty(key_file) } else { self.clone() }
+    }
+
+    fn apply_entry(&mut self, entry: &LogEntry) -> Result<(), Error> {
+        for update in &entry.directory {
+            let (current, root) = (Some(&self.directory).filter(|it| it.version() > 0), self.authority.chain().root());
+            let directory = Directory::apply_update(current, &KeyChain::new(root), Scope::Full, update.clone())?;
+            let groups = directory.contents().groups.iter_differences(&self.directory.contents().groups);
+            self.group_ids.extend(groups.filter_map(|(.., id)| id.copied()));
+            self.directory = directory;
+            let head = self.directory.head();
+            self.known_hashes.insert(head.compute_digest(), 0);
+            let first_index = self.history.iter().rposition(|(_, time)| time + HISTORY_SECONDS < head.issued_at);
+            self.history.drain(..first_index.unwrap_or(0));
+            self.history.push((head.version, head.issued_at));
+        }
+        for (name, account) in &entry.accounts {
+            let previous = match account {
+                Some(account) => self.accounts.insert(name.clone(), account.clone()),
+                None => self.accounts.remove(name),
+            };
+            for grant in previous.iter().flat_map(|it| &it.grants) {
+                self.grant_expiries.remove(&(grant.expires_at, name.clone()));
+            }
+            let grants = account.iter().flat_map(|it| &it.grants);
+            self.grant_expiries.extend(grants.map(|grant| (grant.expires_at, name.clone())));
+        }
+        for (command_id, delivery) in &entry.deliveries {
+            match delivery {
+                Some(delivery) => self.deliveries.insert(*command_id, delivery.clone()),
+                None => self.deliveries.remove(command_id),
+            };
+        }
+        self.commands.extend(entry.replies.iter().map(|(command_id, _)| (*command_id, self.blocks.len() as u64)));
+        self.known_hashes.extend(entry.merged_hashes.iter().copied());
+        entry.marks.iter().for_each(|marks| self.marks = marks.clone());
+        entry.recoveries.iter().for_each(|recovery| self.recovery = Some(Arc::new(recovery.clone())));
+        Ok(())
     }
 }
 
-/// Turns `view` into contents for nodes: the identities of `published`, and those that have been edited.
-pub(crate) fn remove_private_entries(view: &mut Contents, mut published: Table<IdentityOverride>) {
-    let admins = view.identities.iter().filter(|(_, entry)| entry.groups.as_deref() == Some(ADMIN_GROUPS));
-    for (name, generation) in admins.map(|(name, entry)| (name.clone(), entry.minimum_generation)).collect::<Vec<_>>() {
-        let entry = IdentityOverride { minimum_generation: generation, groups: None };
-        view.mark_admin(&name, generation);
-        // With a version, the view's entry is not copied, so there is an edit only if `published` differs.
-        view.identities.insert_with_version(name.clone(), u64::MAX, entry.clone());
-        published.insert(name, entry);
+/// Joins consecutive blocks into entries.
+#[derive(Default)]
+pub(crate) struct EntryReader {
+    plaintext: Vec<u8>,
+}
+
+impl EntryReader {
+    /// Returns the entry that `block` completes.
+    pub fn read_block(&mut self, block: &LogBlock, key_file: &KeyFile) -> Result<Option<LogEntry>, Error> {
+        self.plaintext.extend(key_file.open_block(block)?);
+        (!block.is_continued).then(|| LogEntry::decode(&std::mem::take(&mut self.plaintext))).transpose()
     }
-    published.copy_edits(&view.identities);
-    view.identities = published;
+}
+
+/// Verifies blocks and applies their entries.
+pub(crate) struct Replay {
+    /// After the last complete entry.
+    pub snapshot: Snapshot,
+    /// After the last block.
+    pub position: LogPosition,
+    reader: EntryReader,
+    /// Of the blocks that follow `snapshot`.
+    summaries: Vec<BlockSummary>,
+}
+
+impl Replay {
+    pub fn new(base: &Snapshot, key_file: &KeyFile) -> Self {
+        let snapshot = base.get_logged_state(key_file);
+        Self { position: snapshot.position(), snapshot, reader: EntryReader::default(), summaries: Vec::new() }
+    }
+
+    /// Returns the entry that `block` completes. After an error, `snapshot` is unchanged and no block may follow.
+    pub fn apply_block(&mut self, block: &Signed<LogBlock>, key_file: &KeyFile) -> Result<Option<LogEntry>, Error> {
+        if block.previous != self.position {
+            return Err(Error::InvalidLog { sequence: self.position.sequence + 1, cause: "follows another block" });
+        }
+        let (entry, position) = (self.reader.read_block(block, key_file)?, block.compute_position());
+        let previous = self.summaries.last().copied().unwrap_or(self.snapshot.get_last_summary());
+        let total_size = previous.total_size + block.bytes().len() as u64;
+        let mut summary = BlockSummary { hash: position.hash, total_size, ..previous };
+        if let Some(entry) = &entry {
+            let mut snapshot = self.snapshot.clone();
+            snapshot.apply_entry(entry)?;
+            // The last block's signature covers the others through their hashes.
+            let chain = &snapshot.directory.head().chain;
+            if block.key_index != chain.newest_index() || !block.is_signed_by(chain.newest_key()) {
+                let cause = "is not signed by the newest key";
+                return Err(Error::InvalidLog { sequence: position.sequence, cause });
+            }
+            summary.version = entry.version;
+            summary.audit_sequence = entry.audit.last().map_or(summary.audit_sequence, |it| it.sequence);
+            summary.command_version = if entry.replies.is_empty() { summary.command_version } else { entry.version };
+            snapshot.blocks.extend(self.summaries.drain(..).chain([summary]));
+            self.snapshot = snapshot;
+        } else {
+            self.summaries.push(summary);
+        }
+        self.position = position;
+        Ok(entry)
+    }
 }

@@ -1,73 +1,81 @@
-//! Derives the secrets of tokens, so that a request which has not delivered them can be repeated.
+//! Derives the secrets of tokens, so that a command which has not delivered them can be repeated.
 //!
 //! A secret depends on the signing key and on a random seed. The database keeps the seed only until the delivery, so
 //! nothing can derive a delivered token, and neither the key nor the database alone can derive any.
 
-use std::collections::BTreeSet;
+use std::collections::HashMap;
 
 use aws_lc_rs::{hkdf, hmac};
-use sqlx::{AnyConnection, Row};
-use weir_directory::{Authority, encode};
-use weir_enrollment::Token;
+use sqlx::{Row, any::AnyRow};
+use weir_directory::{Authority, Name, UnixSeconds, encode};
+use weir_enrollment::{Token, get_unix_seconds};
 
 use crate::{
-    database::get_encoded,
+    account::Invitation,
+    database::{Database, get_encoded, select_rows},
     error::Error,
-    records::{Invitation, Subject},
 };
 
-pub(crate) type Seed = [u8; 32];
-
 pub(crate) struct TokenSeeds {
-    key: hmac::Key,
-    /// Each with the id of its request.
-    stored: Vec<(i64, Seed)>,
-    request_id: i64,
-    own_seed: Seed,
-    used: BTreeSet<Seed>,
+    /// By id.
+    seeds: HashMap<i64, [u8; 32]>,
+    /// Of the seed of this request's new tokens.
+    pub own_id: i64,
 }
 
 impl TokenSeeds {
-    pub async fn load(connection: &mut AnyConnection, authority: &Authority, request_id: i64) -> Result<Self, Error> {
-        let mut stored = Vec::new();
-        for row in sqlx::query("SELECT * FROM token_seeds").fetch_all(connection).await? {
-            stored.push((row.try_get("request_id")?, get_encoded(&row, "seed")?));
-        }
+    /// Creates a seed that is never stored, for a request that cannot be repeated.
+    pub fn create_unsaved() -> Self {
+        let own_id = rand::random_range(1..=i64::MAX);
+        Self { seeds: HashMap::from([(own_id, rand::random())]), own_id }
+    }
+
+    /// Stores a new seed until `expires_at`, and loads the others.
+    pub async fn create_and_load(database: &Database, expires_at: UnixSeconds) -> Result<Self, Error> {
+        let (mut connection, _turn) = database.acquire_writer().await?;
+        let Self { seeds, own_id } = Self::create_unsaved();
+        let query = sqlx::query("DELETE FROM delivery_seeds WHERE expires_at < $1").bind(get_unix_seconds() as i64);
+        query.execute(&mut *connection).await?;
+        let query = sqlx::query("INSERT INTO delivery_seeds VALUES ($1, $2, $3)").bind(own_id);
+        query.bind(encode(&seeds[&own_id])).bind(expires_at as i64).execute(&mut *connection).await?;
+        let parse_row = |row: &AnyRow| Ok((row.try_get("id")?, get_encoded(row, "seed")?));
+        let stored = select_rows(&mut connection, "delivery_seeds", parse_row).await?;
+        Ok(Self { seeds: stored.into_iter().chain(seeds).collect(), own_id })
+    }
+
+    pub fn bind_key(&self, authority: &Authority) -> SecretSource<'_> {
         let secret = hkdf::Salt::new(hkdf::HKDF_SHA256, &[]).extract(&encode(authority.signing_key()));
         let key = secret.expand(&[b"weir/2 token"], hmac::HMAC_SHA256).expect("one hash is within HKDF's limit").into();
-        Ok(Self { key, stored, request_id, own_seed: rand::random(), used: BTreeSet::new() })
+        SecretSource { key, seeds: self }
+    }
+}
+
+pub(crate) struct SecretSource<'a> {
+    key: hmac::Key,
+    pub seeds: &'a TokenSeeds,
+}
+
+impl SecretSource<'_> {
+    pub fn create_secret(&self, name: &Name, serial_number: u64) -> [u8; 24] {
+        self.derive_secret(&self.seeds.seeds[&self.seeds.own_id], name, serial_number)
     }
 
     /// Returns `None` for a token that is delivered, or is from an earlier release or signing key.
-    pub fn find_seed(&self, invitation: &Invitation) -> Option<Seed> {
-        let mut seeds = self.stored.iter().filter(|(id, _)| *id == invitation.request_id).map(|(_, seed)| *seed);
-        seeds.find(|seed| Token::hash_secret(&self.derive_secret(seed, &invitation.subject)) == invitation.secret_hash)
+    pub fn find_secret(&self, name: &Name, invitation: &Invitation) -> Option<[u8; 24]> {
+        let secret = self.derive_secret(self.seeds.seeds.get(&invitation.seed_id)?, name, invitation.serial_number);
+        (Token::hash_secret(&secret) == invitation.secret_hash).then_some(secret)
     }
 
-    /// Returns the secret of the token that has `seed`, or without one a new secret.
-    pub fn issue_secret(&mut self, seed: Option<Seed>, subject: &Subject) -> [u8; 24] {
-        let seed = seed.unwrap_or(self.own_seed);
-        self.used.insert(seed);
-        self.derive_secret(&seed, subject)
-    }
-
-    /// Stores the seeds of the issued secrets, and deletes those of requests that have no token left. It must run after
-    /// the invitations are saved.
-    pub async fn save(self, connection: &mut AnyConnection) -> Result<(), Error> {
-        for seed in &self.used {
-            let query = sqlx::query("INSERT INTO token_seeds VALUES ($1, $2) ON CONFLICT DO NOTHING");
-            query.bind(self.request_id).bind(encode(seed)).execute(&mut *connection).await?;
-        }
-        if self.stored.iter().any(|(id, _)| *id != self.request_id) {
-            let statement =
-                "DELETE FROM token_seeds WHERE request_id NOT IN (SELECT DISTINCT request_id FROM invitations)";
-            sqlx::query(statement).execute(connection).await?;
-        }
-        Ok(())
-    }
-
-    fn derive_secret(&self, seed: &Seed, subject: &Subject) -> [u8; 24] {
-        let tag = hmac::sign(&self.key, &encode(&(seed, &subject.name, subject.generation)));
+    fn derive_secret(&self, seed: &[u8; 32], name: &Name, serial_number: u64) -> [u8; 24] {
+        let tag = hmac::sign(&self.key, &encode(&(seed, name, serial_number)));
         *tag.as_ref().first_chunk().expect("an HMAC has 32 bytes")
     }
+}
+
+pub(crate) async fn delete_seeds(database: &Database, ids: &[i64]) -> Result<(), Error> {
+    let (mut connection, _turn) = database.acquire_writer().await?;
+    for id in ids {
+        sqlx::query("DELETE FROM delivery_seeds WHERE id = $1").bind(id).execute(&mut *connection).await?;
+    }
+    Ok(())
 }

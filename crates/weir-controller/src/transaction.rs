@@ -1,118 +1,172 @@
-//! A write: rows, audit entries and at most one new directory, committed together under the network's write lock.
+//! A write: changes to a snapshot, which become one entry of the log or have no effect.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::{Arc, atomic::Ordering},
+    sync::Arc,
     time::{SystemTime, UNIX_EPOCH},
 };
 
-use sqlx::{Any, AnyConnection, AssertSqlSafe, Row};
-use tokio::{sync::MutexGuard, task::JoinSet};
-use weir_directory::{Authority, Contents, Directory, UnixSeconds};
-use weir_enrollment::get_unix_seconds;
+use imbl::ordmap::DiffItem;
+use tokio::time::Instant;
+use weir_directory::{Authority, Contents, LogBlock, LogPosition, Name, Scope, Signed, UnixSeconds};
+use weir_enrollment::{api::Refusal, get_unix_seconds};
 
 use crate::{
-    audit::{AuditEntry, append_audit_entries},
-    controller::{Controller, Replica},
-    edit_versions::{EditClock, Field},
+    account::{Account, Accounts},
+    config::ControllerConfig,
+    controller::{Controller, MAX_REQUESTED_DELAY, WriteGuard},
+    entry::{AuditEntry, LogEntry, Marks},
     error::Error,
-    invitation::REPEAT_ACTION,
+    import::load_earlier_audit,
     key_file::KeyFile,
-    records::Restoration,
-    request_order::RequestContext,
-    signed_state::store_signed_state,
-    snapshot::{Snapshot, remove_private_entries},
+    log_store::{Block, append_blocks, save_signing_key},
+    snapshot::{Replay, Snapshot},
 };
 
-/// Dropping it rolls everything back.
 pub(crate) struct Transaction<'a> {
-    sql: sqlx::Transaction<'static, Any>,
-    replica: MutexGuard<'a, Replica>,
-    _heartbeats: Option<JoinSet<()>>,
-    pub controller: &'a Controller,
-    pub base: Arc<Snapshot>,
-    pub authority: Authority,
+    pub config: &'a ControllerConfig,
+    pub key_file: &'a KeyFile,
+    pub base: &'a Snapshot,
     pub now: UnixSeconds,
-    pub restoration: Restoration,
     /// Of the next audit entries.
     pub actor: String,
-    edited_contents: Option<Contents>,
+    pub authority: Authority,
+    pub contents: Contents,
+    pub accounts: Accounts,
+    pub marks: Marks,
+    /// The commit adds the changes of the fields above.
+    pub entry: LogEntry,
     is_signature_required: bool,
-    audit_entries: Vec<AuditEntry>,
-    /// By field key. `None` stands for the version of this write.
-    edit_versions: BTreeMap<String, Option<u64>>,
+    is_discarded: bool,
+}
+
+/// What a write does if the controller has not caught up, or if another replica's write comes first.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum WriteMode {
+    /// It fails before the catch-up, and after a conflict makes the other replicas delay their enrollments.
+    Command,
+    /// It fails before the catch-up.
+    Enrollment,
+    Recovery,
 }
 
 impl Controller {
-    /// Begins a write, unless the controller is catching up.
-    pub(crate) async fn begin_transaction(&self, actor: &str) -> Result<Transaction<'_>, Error> {
-        let transaction = self.lock_network(actor, self.is_serving).await?;
-        self.check_caught_up()?;
-        Ok(transaction)
+    /// Runs `edit` on the newest state, and again whenever another replica's write comes first. Returns its result and
+    /// the state after the write, once that is durable.
+    pub(crate) async fn write<T>(
+        &self,
+        actor: &str,
+        mode: WriteMode,
+        mut edit: impl FnMut(&mut Transaction<'_>) -> Result<T, Error>,
+    ) -> Result<(T, Arc<Snapshot>), Error> {
+        let mut guard = self.lock_snapshot().await?;
+        loop {
+            if mode != WriteMode::Recovery {
+                self.check_caught_up()?;
+            }
+            let (base, started_at) = (self.get_snapshot(), Instant::now());
+            let mut transaction = Transaction::new(self, &base, actor);
+            let result = edit(&mut transaction)?;
+            if self.commit_transaction(&mut guard, transaction).await? {
+                return Ok((result, self.get_snapshot()));
+            }
+            if mode != WriteMode::Enrollment {
+                let delay = (2 * started_at.elapsed()).min(MAX_REQUESTED_DELAY).as_millis() as i64;
+                let query = sqlx::query("UPDATE network SET requested_delay = requested_delay + $1");
+                query.bind(delay).execute(&mut *guard.connection).await?;
+            }
+            self.synchronize_snapshot(&mut guard).await?;
+        }
     }
 
-    /// Begins a write that may withdraw access, and so must not wait for a frozen replica.
-    pub(crate) async fn begin_urgent_transaction(&self, actor: &str) -> Result<Transaction<'_>, Error> {
-        self.database.preempt_stalled_writers(self.begin_transaction(actor)).await
-    }
-
-    pub(crate) async fn begin_recovery_transaction(&self, actor: &str) -> Result<Transaction<'_>, Error> {
-        self.lock_network(actor, false).await
-    }
-
-    async fn lock_network(&self, actor: &str, is_heartbeat: bool) -> Result<Transaction<'_>, Error> {
-        let (mut replica, mut sql) = self.lock_replica(self.database.pool.begin()).await?;
-        let statement = "UPDATE network SET write_count = write_count + 1, heartbeat_count = heartbeat_count + $1 \
-                         RETURNING write_count - 1 AS write_count, heartbeat_count, directory_version, restored_at";
-        let pid_column = if self.database.is_sqlite { "" } else { ", pg_backend_pid() AS pid" };
-        let query = sqlx::query(AssertSqlSafe(format!("{statement}{pid_column}")));
-        let network = query.bind(i64::from(is_heartbeat)).fetch_one(&mut *sql).await?;
-        let heartbeats = network.try_get("pid").ok().map(|pid| self.database.start_writer_heartbeats(pid));
-        self.synchronize_snapshot(&mut replica, &mut sql, &network).await?;
-        let base = self.get_snapshot();
-        Ok(Transaction {
-            sql,
-            replica,
-            _heartbeats: heartbeats,
-            controller: self,
-            authority: base.authority.clone(),
-            base,
-            now: get_unix_seconds(),
-            restoration: Restoration::new(&network, &self.config)?,
-            actor: actor.into(),
-            edited_contents: None,
-            is_signature_required: false,
-            audit_entries: Vec::new(),
-            edit_versions: BTreeMap::new(),
-        })
+    /// Returns false if the log has another entry in its position.
+    async fn commit_transaction(
+        &self,
+        guard: &mut WriteGuard<'_>,
+        mut transaction: Transaction<'_>,
+    ) -> Result<bool, Error> {
+        if !transaction.has_changes() {
+            return Ok(true);
+        }
+        let (base, authority) = (transaction.base, transaction.authority.clone());
+        let mut earlier_audit = Vec::new();
+        if base.blocks.is_empty() && base.directory.version() > 0 {
+            let import = &mut transaction.marks.import;
+            earlier_audit =
+                load_earlier_audit(&mut guard.connection, &self.key_file, &self.state_directory, import).await?;
+        }
+        if base.blocks.is_empty() || *authority.chain() != base.directory.head().chain {
+            save_signing_key(&mut guard.connection, &self.key_file, &authority).await?;
+        }
+        let (actor, mut replay) = (transaction.actor.clone(), Replay::new(base, &self.key_file));
+        let entry = transaction.into_entry(&replay.snapshot, earlier_audit);
+        let blocks = seal_entry(&entry, base.position(), &self.key_file, &authority);
+        // Every replica computes its state this way, so an entry that it could not apply is never stored.
+        blocks.iter().try_for_each(|block| replay.apply_block(block, &self.key_file).map(drop))?;
+        let is_served = self.is_serving && self.check_caught_up().is_ok();
+        let _turn = self.database.wait_for_write_turn().await;
+        if !append_blocks(&mut guard.connection, &blocks, is_served).await? {
+            return Ok(false);
+        }
+        if !entry.directory.is_empty() {
+            tracing::info!(event = "directory_published", version = entry.version, actor);
+        }
+        self.install_snapshot(&mut guard.replica, Snapshot { authority, ..replay.snapshot });
+        Ok(true)
     }
 }
 
-impl Transaction<'_> {
-    pub fn connection(&mut self) -> &mut AnyConnection {
-        &mut self.sql
+impl<'a> Transaction<'a> {
+    fn new(controller: &'a Controller, base: &'a Snapshot, actor: &str) -> Self {
+        let version = create_serial_number(base.version().max(base.directory.version()));
+        Self {
+            config: &controller.config,
+            key_file: &controller.key_file,
+            base,
+            now: get_unix_seconds(),
+            actor: actor.into(),
+            authority: base.authority.clone(),
+            contents: base.contents().clone(),
+            accounts: base.accounts.clone(),
+            marks: base.marks.clone(),
+            entry: LogEntry { version, ..LogEntry::default() },
+            is_signature_required: false,
+            is_discarded: false,
+        }
     }
 
-    pub fn key_file(&self) -> &KeyFile {
-        &self.replica.key_file
+    pub fn get_account(&self, name: &Name) -> Option<&Account> {
+        self.accounts.get(name).map(Arc::as_ref)
     }
 
-    /// Returns the controller's view, as [`Snapshot::contents`] does.
-    pub fn contents(&self) -> &Contents {
-        self.edited_contents.as_ref().unwrap_or(&self.base.contents)
+    /// Stores what an admin has set. See [`Self::check_order`].
+    pub fn set_account(&mut self, name: &Name, account: Account) {
+        self.accounts.insert(name.clone(), Arc::new(Account { version: self.entry.version, ..account }));
     }
 
-    pub fn contents_mut(&mut self) -> &mut Contents {
-        self.edited_contents.get_or_insert_with(|| self.base.contents.clone())
+    /// Makes the entry's version exceed `version`, and returns it.
+    pub fn raise_version(&mut self, version: u64) -> u64 {
+        self.entry.version = self.entry.version.max(version.saturating_add(1));
+        self.entry.version
     }
 
-    /// Signs a new directory at commit even if its contents are unchanged, as a change to the authority needs.
+    /// Returns a generation that is above every one issued or revoked for `name`.
+    pub fn create_generation(&mut self, name: &Name) -> u64 {
+        let issued = self.get_account(name).and_then(|it| it.devices.iter().map(|device| device.generation).max());
+        let generation = issued.unwrap_or(0).max(self.contents.get_minimum_generation(name.as_str()));
+        self.raise_version(generation)
+    }
+
+    /// Signs a new directory even if its contents are unchanged.
     pub fn require_signature(&mut self) {
         self.is_signature_required = true;
     }
 
+    pub fn discard_changes(&mut self) {
+        self.is_discarded = true;
+    }
+
     pub fn record_audit(&mut self, action: &str, subject: &str, detail: impl Into<String>) {
-        self.audit_entries.push(AuditEntry {
+        self.entry.audit.push(AuditEntry {
             sequence: 0,
             recorded_at: self.now,
             actor: self.actor.clone(),
@@ -122,94 +176,93 @@ impl Transaction<'_> {
         });
     }
 
-    /// Records that this write sets `field`, whether or not its value changes.
-    pub fn record_edit(&mut self, field: Field<'_>) {
-        self.edit_versions.insert(field.to_key(), None);
+    /// Returns whether a credential that was issued before `time` may still be valid. A `time` of 0 means never.
+    pub fn is_recent(&self, time: UnixSeconds) -> bool {
+        time > 0 && self.now < time + self.config.credential_lifetime.as_secs()
     }
 
-    /// Records that `field` was set at `version`, as by another branch of the directory.
-    pub fn record_merged_edit(&mut self, field: Field<'_>, version: u64) {
-        self.edit_versions.insert(field.to_key(), Some(version));
-    }
-
-    pub async fn load_edit_clock(&mut self) -> Result<EditClock, Error> {
-        EditClock::load(&mut self.sql, self.base.directory.version()).await
-    }
-
-    /// Commits a write of an admin's request, unless a concurrent request has superseded it.
-    pub async fn commit_request(mut self, context: &mut RequestContext) -> Result<(), Error> {
-        let changes = self.audit_entries.iter().filter(|entry| entry.action != REPEAT_ACTION);
-        let mut subjects: BTreeSet<_> = changes.map(|entry| entry.subject.clone()).collect();
-        // A file that changes nothing has no audit entry.
-        subjects.extend(Some(Field::Topology.to_key()).filter(|key| self.edit_versions.contains_key(key)));
-        let write_count = self.controller.write_count.load(Ordering::Relaxed) + 1;
-        context.record_write(&mut self.sql, write_count, subjects).await?;
-        self.commit().await.map(drop)
-    }
-
-    /// Returns once the write is durable.
-    pub async fn commit(mut self) -> Result<Arc<Snapshot>, Error> {
-        let is_edited = self.is_signature_required || self.edited_contents.as_ref().is_some_and(Contents::has_edits);
-        if !is_edited {
-            return self.commit_directory(None).await;
+    pub fn has_changes(&self) -> bool {
+        let LogEntry { audit, deliveries, merged_hashes, recoveries, .. } = &self.entry;
+        if self.is_discarded {
+            return false;
         }
-        let mut contents = std::mem::take(self.contents_mut());
-        contents.preserve_cutoff(&self.base.contents);
-        remove_private_entries(&mut contents, self.base.directory.contents().identities.clone());
-        let clock = self.load_edit_clock().await?;
-        let directory = self.sign_directory(&contents, clock.latest_version);
-        self.commit_directory(Some(directory)).await
+        !(audit.is_empty() && deliveries.is_empty() && merged_hashes.is_empty() && recoveries.is_empty())
+            || self.is_signature_required
+            || self.marks != self.base.marks
+            || self.accounts != self.base.accounts
+            || self.contents != *self.base.contents()
     }
 
-    /// `contents` have an entry for each key of the stored directory.
-    pub fn sign_directory(&self, contents: &Contents, previous_version: u64) -> Directory {
-        let expires_at = self.now + self.controller.config.directory_lifetime.as_secs();
-        let version = create_serial_number(previous_version);
-        self.authority.sign_changes(Some(&self.base.directory), contents, version, self.now, expires_at)
+    /// Keeps an abandoned request from overwriting a later command.
+    ///
+    /// A paused replica cannot know that its caller has given up. But the caller was waiting during the TLS handshake,
+    /// so every later command has a higher version than `start_version`, which the replica held before it. Only a
+    /// caller that still waits sends a refused request again.
+    pub fn check_order(&self, start_version: u64) -> Result<(), Refusal> {
+        let (before, after) = (&self.base.marks, &self.marks);
+        let is_staff_newer = before.staff_version > start_version;
+        let overwrites_account = |item: DiffItem<'_, '_, Name, Arc<Account>>| match item {
+            DiffItem::Add(..) => is_staff_newer,
+            DiffItem::Update { old: (_, account), .. } | DiffItem::Remove(_, account) => {
+                is_staff_newer || account.version > start_version
+            }
+        };
+        let is_superseded = self.base.accounts.diff(&self.accounts).any(overwrites_account)
+            || (after.staff_version != before.staff_version && is_staff_newer)
+            || (after.topology_version != before.topology_version && before.topology_version > start_version);
+        if is_superseded { Err(Refusal::Superseded) } else { Ok(()) }
     }
 
-    pub async fn commit_directory(mut self, directory: Option<Directory>) -> Result<Arc<Snapshot>, Error> {
-        append_audit_entries(&mut self.sql, &self.replica.key_file.derive_audit_key(), &mut self.audit_entries).await?;
-        if directory.is_some() || !self.edit_versions.is_empty() {
-            self.store_edit_versions(directory.as_ref().map(Directory::version)).await?;
+    /// `logged` is from [`Snapshot::get_logged_state`].
+    fn into_entry(mut self, logged: &Snapshot, earlier_audit: Vec<AuditEntry>) -> LogEntry {
+        let (base, head, is_first) = (self.base, self.base.directory.head(), self.base.blocks.is_empty());
+        let has_new_head = self.is_signature_required
+            || *self.authority.chain() != head.chain
+            || self.authority.oldest_key_index != head.oldest_key_index
+            || self.authority.controllers != head.controllers;
+        if is_first || has_new_head || self.contents != *base.contents() {
+            let (version, expires_at) = (self.entry.version, self.now + self.config.directory_lifetime.as_secs());
+            let signed =
+                self.authority.sign_changes(Some(&base.directory), &self.contents, version, self.now, expires_at);
+            let update =
+                if is_first { signed.create_update(0, Scope::Full) } else { signed.create_delta(&base.directory) };
+            self.entry.directory.push(update);
         }
-        if let Some(directory) = &directory {
-            self.store_directory(directory).await?;
+        if is_first {
+            self.entry.merged_hashes.extend(base.known_hashes.clone());
+            self.entry.deliveries.splice(..0, base.deliveries.iter().map(|(id, it)| (*id, Some(it.clone()))));
+            if self.marks.import.version > 0 {
+                self.marks.import.version = self.entry.version;
+            }
         }
-        self.sql.commit().await?;
-        self.controller.write_count.fetch_add(1, Ordering::Relaxed);
-        if let Some(directory) = directory {
-            tracing::info!(event = "directory_published", version = directory.version(), actor = self.actor);
-            let snapshot = Snapshot::new(self.authority, directory, &self.replica.key_file, Some(&self.base));
-            self.controller.install_snapshot(&mut self.replica, Arc::new(snapshot));
-        }
-        Ok(self.controller.get_snapshot())
-    }
-
-    pub async fn record_known_directory(&mut self, directory: &Directory) -> Result<(), Error> {
-        let query = sqlx::query("INSERT INTO known_directories VALUES ($1) ON CONFLICT DO NOTHING");
-        query.bind(directory.head().compute_digest().to_vec()).execute(self.connection()).await?;
-        Ok(())
-    }
-
-    /// `new_version` is that of the directory that this write stores, if it stores one.
-    async fn store_edit_versions(&mut self, new_version: Option<u64>) -> Result<(), Error> {
-        let clock = self.load_edit_clock().await?;
-        let write_version = new_version.unwrap_or_else(|| create_serial_number(clock.latest_version));
-        let edits = std::mem::take(&mut self.edit_versions).into_iter();
-        let edits = edits.map(|(key, version)| (key, version.unwrap_or(write_version))).collect();
-        clock.save_edits(&mut self.sql, edits, new_version.unwrap_or(self.base.directory.version())).await
-    }
-
-    async fn store_directory(&mut self, directory: &Directory) -> Result<(), Error> {
-        let authority = self.key_file().seal_authority(&self.authority);
-        store_signed_state(&mut self.sql, &authority, &self.base.directory, directory).await?;
-        self.record_known_directory(directory).await
+        self.entry.accounts.extend(logged.accounts.diff(&self.accounts).map(|item| match item {
+            DiffItem::Add(name, account) | DiffItem::Update { new: (name, account), .. } => {
+                (name.clone(), Some(account.clone()))
+            }
+            DiffItem::Remove(name, _) => (name.clone(), None),
+        }));
+        self.entry.marks.extend(Some(self.marks).filter(|marks| *marks != logged.marks));
+        let last_sequence = earlier_audit.last().map_or(logged.get_last_summary().audit_sequence, |it| it.sequence);
+        self.entry.audit.iter_mut().zip(last_sequence + 1..).for_each(|(entry, sequence)| entry.sequence = sequence);
+        self.entry.audit.splice(..0, earlier_audit);
+        self.entry
     }
 }
 
-/// Returns a directory version or a generation above `previous`. It is at least the Unix time in milliseconds, so it
-/// also exceeds every number that was issued after a backup and lost with its restoration.
+fn seal_entry(entry: &LogEntry, mut previous: LogPosition, key_file: &KeyFile, authority: &Authority) -> Vec<Block> {
+    let (bytes, key_index) = (entry.encode(), authority.chain().newest_index());
+    let block_count = bytes.len().div_ceil(LogBlock::MAX_PLAINTEXT_SIZE);
+    let seal_block = |(index, plaintext)| {
+        let (is_continued, ciphertext) = (index + 1 < block_count, key_file.seal_block(previous, plaintext));
+        let block = Signed::new(authority.signing_key(), LogBlock { previous, key_index, is_continued, ciphertext });
+        previous = block.compute_position();
+        block
+    };
+    bytes.chunks(LogBlock::MAX_PLAINTEXT_SIZE).enumerate().map(seal_block).collect()
+}
+
+/// Returns a version or a generation above `previous`. It is at least the Unix time in milliseconds, so it also exceeds
+/// every number that was issued after a backup and lost with its restoration.
 pub(crate) fn create_serial_number(previous: u64) -> u64 {
     let milliseconds = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
     milliseconds.max(previous.saturating_add(1))

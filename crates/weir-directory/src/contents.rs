@@ -34,7 +34,7 @@ pub struct IdentityOverride {
     pub groups: Option<Vec<GroupId>>,
 }
 
-/// An [`crate::EnrollmentRecord`] as the directory holds it.
+/// The encrypted record of an enrollment, which releases without the log published.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct SealedEnrollment {
     pub generation: u64,
@@ -75,6 +75,10 @@ impl Key for UnknownKey {
     type Borrowed = Self;
 }
 
+impl Key for (Name, u64) {
+    type Borrowed = Self;
+}
+
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Contents {
     pub regions: Table<()>,
@@ -85,6 +89,9 @@ pub struct Contents {
     pub services: Table<Service>,
     pub settings: Table<Settings>,
     pub identities: Table<IdentityOverride>,
+    /// The devices that were revoked alone, by name and generation. The value is the generation.
+    pub(crate) revoked_devices: Table<u64, (Name, u64)>,
+    /// This table and the next five hold what releases without the log published. Nothing is added to them.
     pub(crate) enrollments: Table<SealedEnrollment, Fingerprint>,
     /// The minimum generation of the clients that have neither an entry nor an enrollment record.
     pub(crate) cutoff: Table<u64, ()>,
@@ -117,7 +124,8 @@ macro_rules! for_each_table {
             name_cutoffs(7, true),
             checkpoints(9, false),
             admins(11, false),
-            token_groups(13, false)
+            token_groups(13, false),
+            revoked_devices(15, true)
         )
     };
 }
@@ -125,20 +133,27 @@ macro_rules! for_each_table {
 /// Lists the tables whose values are or have a generation, which must never fall.
 macro_rules! for_each_generation_table {
     ($operation:ident) => {
-        $operation!(identities, enrollments, cutoff, name_cutoffs, checkpoints, admins, token_groups)
+        $operation!(identities, revoked_devices, cutoff, name_cutoffs)
     };
 }
 
 impl Contents {
-    /// Returns whether anything has been edited since the contents were signed.
-    pub fn has_edits(&self) -> bool {
-        macro_rules! check { ($($table:ident $kind:tt),*) => { $(self.$table.has_edits())||* } }
-        for_each_table!(check) || self.unknown.has_edits()
-    }
-
     /// Credentials for `name` of a lower generation are revoked.
     pub fn get_minimum_generation(&self, name: &str) -> u64 {
         self.identities.get_generation(name)
+    }
+
+    /// Returns whether the credential of `name` that has `generation` is revoked.
+    pub fn is_revoked(&self, name: &Name, generation: u64) -> bool {
+        generation < self.get_minimum_generation(name.as_str())
+            || self.revoked_devices.get(&(name.clone(), generation)).is_some()
+    }
+
+    /// Revokes the one credential of `name` that has `generation`.
+    pub fn revoke_device(&mut self, name: &Name, generation: u64) {
+        if !self.is_revoked(name, generation) {
+            self.revoked_devices.insert((name.clone(), generation), generation);
+        }
     }
 
     pub fn get_roaming_timeout(&self) -> Option<Duration> {
@@ -151,34 +166,21 @@ impl Contents {
         }
     }
 
-    /// Merges in the contents of a directory of a lower version that may not be an ancestor, which a restored controller
-    /// can cause.
-    ///
-    /// The later edit of each entry wins and every revocation is kept. Once signed, the result is reachable by a delta
-    /// from either input. If `older` is an ancestor, nothing is edited. `get_edit_version` maps the version of an
-    /// earlier merge to the version that was merged, and any other version to itself.
-    pub fn merge_branch(&mut self, older: &Self, older_version: u64, get_edit_version: &dyn Fn(u64) -> u64) {
-        let own = self.clone();
-        macro_rules! merge { ($($table:ident $kind:tt),*) => {
-            $(self.$table.merge_branch(&older.$table, older_version, get_edit_version);)*
-        } }
-        for_each_table!(merge);
-        self.unknown.merge_branch(&older.unknown, older_version, get_edit_version);
-        macro_rules! raise { ($($table:ident),*) => {
-            $([&own, older].into_iter().for_each(|source| self.$table.raise_generations(&source.$table));)*
-        } }
+    /// Adds the revocations of `other`, the contents of another branch of the directory.
+    pub fn keep_revocations(&mut self, other: &Self) {
+        macro_rules! raise { ($($table:ident),*) => { $(self.$table.raise_generations(&other.$table);)* } }
         for_each_generation_table!(raise);
     }
 
-    /// Returns the lowest version among the entries with a generation that `base` lacks, other than enrollment records.
-    pub fn find_first_generation_change(&self, base: &Self) -> Option<u64> {
-        macro_rules! find { ($($table:ident),*) => {
-            [$(self.$table.iter_differences(&base.$table).map(|(_, version, _)| version).min()),*]
-        } }
-        find!(identities, cutoff, name_cutoffs, checkpoints, admins, token_groups).into_iter().flatten().min()
+    /// Marks each entry that differs in `other` as edited. Once signed, the contents are then reachable by a delta from
+    /// that branch too.
+    pub fn restamp_differences(&mut self, other: &Self) {
+        macro_rules! restamp { ($($table:ident $kind:tt),*) => { $(self.$table.restamp_differences(&other.$table);)* } }
+        for_each_table!(restamp);
+        self.unknown.restamp_differences(&other.unknown);
     }
 
-    pub(crate) fn drops_revocation_of(&self, previous: &Self) -> bool {
+    pub fn drops_revocation_of(&self, previous: &Self) -> bool {
         macro_rules! check { ($($table:ident),*) => {
             $(self.$table.iter_lower_generations(&previous.$table).next().is_some())||*
         } }
@@ -265,16 +267,6 @@ impl HasGeneration for IdentityOverride {
 
     fn with_generation(self, minimum_generation: u64) -> Self {
         Self { minimum_generation, ..self }
-    }
-}
-
-impl HasGeneration for SealedEnrollment {
-    fn generation(&self) -> u64 {
-        self.generation
-    }
-
-    fn with_generation(self, generation: u64) -> Self {
-        Self { generation, ..self }
     }
 }
 

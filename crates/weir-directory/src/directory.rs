@@ -229,8 +229,9 @@ impl Directory {
     /// Decides whether an identity that was admitted under an older directory may stay.
     pub fn check_revocation(&self, signed: &SignedCredential) -> Result<(), AdmissionError> {
         let credential = &signed.credential;
-        if credential.generation < self.contents.get_minimum_generation(credential.name.as_str())
-            || (credential.role == Role::Client && self.contents.lacks_required_record(credential))
+        if self.contents.is_revoked(&credential.name, credential.generation)
+            || (credential.role == Role::Client
+                && self.contents.is_cut_off(&credential.name, credential.generation, &credential.keys))
         {
             return Err(AdmissionError::Revoked);
         }

@@ -19,6 +19,8 @@ mod head;
 pub mod health;
 mod host_entry;
 mod keys;
+mod log;
+mod log_file;
 mod mesh;
 pub mod migration;
 mod name;
@@ -42,11 +44,13 @@ pub use credential::{AdmissionError, Credential, GroupId, Identity, MAX_CREDENTI
 pub use destination::{DOMAIN_SUFFIX, Destination, DestinationError, RecordType, normalize_host};
 pub use directory::{AccessError, Directory, DirectoryError};
 pub use endorsement::Endorsement;
-pub use enrollment_record::{EnrollmentRecord, RecordKey};
+pub use enrollment_record::RecordKey;
 use fingerprint::Fingerprint;
 pub use head::{Head, SignedHead};
 pub use host_entry::{HostEntry, HostEntryError, HostPattern};
 pub use keys::{KeyChain, NodeKeys, PublicKeys, Signature, SigningKey, VerifyingKey};
+pub use log::{LogBlock, LogPosition};
+pub use log_file::LogFile;
 pub use mesh::{Mesh, Placement};
 pub use name::{Name, NameError};
 pub use ports::{PortRange, PortRangeError, Protocol, format_port_ranges};
@@ -73,4 +77,9 @@ pub fn encode<T: serde::Serialize + ?Sized>(value: &T) -> Vec<u8> {
 /// Decodes all of `bytes`. Returns `None` if they are malformed or longer than one value.
 pub fn decode<'a, T: serde::Deserialize<'a>>(bytes: &'a [u8]) -> Option<T> {
     postcard::from_bytes_exact(bytes).ok()
+}
+
+/// Like [`decode`], but ignores what follows the value, such as the fields of a later release.
+pub fn decode_prefix<'a, T: serde::Deserialize<'a>>(bytes: &'a [u8]) -> Option<T> {
+    postcard::take_from_bytes(bytes).ok().map(|(value, _)| value)
 }

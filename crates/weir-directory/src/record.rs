@@ -21,7 +21,7 @@ pub struct UnknownRecordError {
 
 impl Record {
     /// Checks a record whose kind this release does not know.
-    pub(crate) fn check_ignorable(&self) -> Result<(), UnknownRecordError> {
+    pub fn check_ignorable(&self) -> Result<(), UnknownRecordError> {
         if self.is_critical && self.value.is_some() { Err(UnknownRecordError { kind: self.kind }) } else { Ok(()) }
     }
 }

@@ -96,12 +96,6 @@ impl<V: Clone + PartialEq, K: Key> Table<V, K> {
         self.entries.insert(key, Entry { version, value, received_bytes: None });
     }
 
-    /// Copies the entries of `source` that have been edited and not yet signed.
-    pub fn copy_edits(&mut self, source: &Self) {
-        let edits = source.entries.iter().filter(|(_, entry)| entry.version == UNSIGNED_VERSION);
-        self.entries.extend(edits.map(|(key, entry)| (key.clone(), entry.clone())));
-    }
-
     pub fn remove(&mut self, key: &K) {
         self.set_value(key.clone(), None);
     }
@@ -128,25 +122,15 @@ impl<V: Clone + PartialEq, K: Key> Table<V, K> {
         Self { entries: self.iter_changed_entries(base).map(stamp_entry).collect() }
     }
 
-    pub(crate) fn has_edits(&self) -> bool {
-        self.entries.values().any(|entry| entry.version == UNSIGNED_VERSION)
-    }
-
-    /// See [`crate::Contents::merge_branch`].
-    pub(crate) fn merge_branch(&mut self, older: &Self, older_version: u64, get_edit_version: &dyn Fn(u64) -> u64) {
-        let own = self.clone();
-        for (key, entry) in own.iter_changed_entries(older) {
-            let later_edit = older.entries.get(key.borrow()).filter(|other| {
-                (&other.value, &other.received_bytes) != (&entry.value, &entry.received_bytes)
-                    && get_edit_version(other.version) > get_edit_version(entry.version)
-            });
-            // A delta from `older_version` would leave this entry out, although its receiver does not have it.
-            if entry.version <= older_version || later_edit.is_some() {
-                self.entries.insert(key.clone(), later_edit.unwrap_or(entry).with_version(UNSIGNED_VERSION));
+    /// See [`crate::Contents::restamp_differences`].
+    pub(crate) fn restamp_differences(&mut self, other: &Self) {
+        for item in other.entries.diff(&self.entries.clone()) {
+            match item {
+                DiffItem::Add(key, entry) | DiffItem::Update { new: (key, entry), .. } => {
+                    self.entries.insert(key.clone(), entry.with_version(UNSIGNED_VERSION));
+                }
+                DiffItem::Remove(key, _) => self.insert_entry(key.clone(), UNSIGNED_VERSION, None),
             }
-        }
-        for (key, other) in older.iter_changed_entries(&own).filter(|(key, _)| !own.entries.contains_key::<K>(key)) {
-            self.entries.insert(key.clone(), other.with_version(UNSIGNED_VERSION));
         }
     }
 

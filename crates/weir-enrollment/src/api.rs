@@ -9,7 +9,8 @@ use std::time::Duration;
 use data_encoding::BASE64;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use weir_directory::{
-    AdmissionError, KeyChain, Name, NodeReport, PublicKeys, SessionSummary, SignedCredential, UnixSeconds, Update,
+    AdmissionError, KeyChain, LogBlock, LogPosition, Name, NodeReport, PublicKeys, SessionSummary, Signed,
+    SignedCredential, UnixSeconds, Update,
 };
 
 /// [`EnrollRequest`] to [`Grant`].
@@ -37,6 +38,9 @@ pub const MAX_POLL_WAIT: Duration = Duration::from_secs(60);
 pub const HEARTBEAT: u8 = 0xff;
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 
+/// Precedes the release in the `User-Agent` header.
+pub const USER_AGENT_PREFIX: &str = "weir/";
+
 const AUTHORIZATION_SCHEME: &str = "Weir ";
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -60,17 +64,36 @@ pub struct Grant {
 pub struct PollRequest {
     /// The version and head digest of the caller's directory.
     pub held: Option<(u64, [u8; 32])>,
-    /// The caller's whole directory, after [`PollReply::UploadRequired`].
-    pub upload: Option<Box<Update>>,
+    /// A relay's copy of the log.
+    pub log: Option<HeldLog>,
+    /// What the previous reply asked for.
+    pub upload: Option<Upload>,
     pub wait: Duration,
+}
+
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub struct HeldLog {
+    pub position: LogPosition,
+    /// False while the caller's disk takes no blocks.
+    pub is_writable: bool,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum Upload {
+    Directory(Box<Update>),
+    Blocks(Vec<Signed<LogBlock>>),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum PollReply {
-    Unchanged,
-    Changed(Box<Update>),
+    /// Without `update`, the caller's directory is the newest. `blocks` continue the caller's log.
+    Changes { update: Option<Box<Update>>, blocks: Vec<Signed<LogBlock>> },
     /// The controller has no record of the caller's directory.
-    UploadRequired,
+    DirectoryRequired,
+    /// The controller lacks blocks of the caller's log, and asks for those that follow the first `sequence`.
+    BlocksRequired { sequence: u64 },
+    /// The controller's log includes the changes of the caller's other blocks, so it keeps only the first `sequence`.
+    TruncateLog { sequence: u64 },
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -139,6 +162,11 @@ pub enum Refusal {
     /// An admin's request overlaps one that may be later. The caller sends it again.
     #[error("other commands changed the same names while this one ran; repeat it")]
     Superseded,
+    #[error("the controller has no record of this device, since a restoration lost it; enroll again with a new token")]
+    EnrollmentLost,
+    /// The admin's role does not allow the request.
+    #[error("{0}")]
+    Forbidden(String),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

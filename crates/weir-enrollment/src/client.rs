@@ -14,7 +14,7 @@ use weir_transport::{Dialer, Socket};
 
 use crate::{
     Error,
-    api::{HEARTBEAT, HEARTBEAT_INTERVAL, Refusal, encode_authorization, has_heartbeats},
+    api::{HEARTBEAT, HEARTBEAT_INTERVAL, Refusal, USER_AGENT_PREFIX, encode_authorization, has_heartbeats},
     tls,
 };
 
@@ -77,21 +77,9 @@ impl<'a> Client<'a> {
         timeout: Duration,
         record_progress: &(dyn Fn() + Sync),
     ) -> Result<(T, String), Error> {
-        self.send_with_failover(&|_| path.into(), body, timeout, record_progress).await
-    }
-
-    /// Like [`Self::send_observed_request`]. `get_path` is told whether an earlier attempt has failed, and so may have
-    /// taken effect.
-    pub async fn send_with_failover<T: DeserializeOwned>(
-        &self,
-        get_path: &(dyn Fn(bool) -> String + Sync),
-        body: &(impl Serialize + Sync),
-        timeout: Duration,
-        record_progress: &(dyn Fn() + Sync),
-    ) -> Result<(T, String), Error> {
         let body = Bytes::from(weir_directory::encode(body));
         let mut remaining = self.addresses.clone();
-        let (mut error, mut is_repeated) = (Error::NoController, false);
+        let mut error = Error::NoController;
         // The replicas whose reply has stalled or was cut. The access network may be the cause, so a last pass repeats
         // the request with the whole `timeout`, in a WebSocket and in small segments.
         let (mut stalled_addresses, mut is_last_pass, mut dialer) = (Vec::new(), false, self.dialer.clone());
@@ -106,9 +94,8 @@ impl<'a> Client<'a> {
                     continue;
                 }
             };
-            let path = get_path(std::mem::replace(&mut is_repeated, true));
             let address = remaining.remove(index);
-            let may_fail_over = has_heartbeats(&path) && !is_last_pass;
+            let may_fail_over = has_heartbeats(path) && !is_last_pass;
             let timeout = if may_fail_over { timeout.min(HEARTBEAT_TIMEOUT + dialed_at.elapsed()) } else { timeout };
             let progress = Notify::new();
             let record_progress = || {
@@ -118,7 +105,7 @@ impl<'a> Client<'a> {
             let wait_for_silence = async { while tokio::time::timeout(timeout, progress.notified()).await.is_ok() {} };
             let reply = tokio::select! {
                 biased;
-                reply = self.exchange_messages(stream, &path, body.clone(), &record_progress) => reply,
+                reply = self.exchange_messages(stream, path, body.clone(), &record_progress) => reply,
                 () = wait_for_silence => Err(format!("no reply within {timeout:?}").into()),
             };
             let next_error = match reply {
@@ -164,6 +151,7 @@ impl<'a> Client<'a> {
     ) -> Result<Result<T, Refusal>, BoxedError> {
         record_progress();
         let mut request = Request::post(path).header(header::HOST, "controller").header(header::CONNECTION, "close");
+        request = request.header(header::USER_AGENT, format!("{USER_AGENT_PREFIX}{}", env!("CARGO_PKG_VERSION")));
         if let Some(authorization) = &self.authorization {
             request = request.header(header::AUTHORIZATION, authorization);
         }

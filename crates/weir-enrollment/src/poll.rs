@@ -12,8 +12,8 @@ use weir_directory::{Directory, Identity, Scope, Update};
 use weir_transport::Dialer;
 
 use crate::{
-    Client, Error,
-    api::{MAX_POLL_WAIT, POLL_PATH, PollReply, PollRequest},
+    Client, Error, LogCopy,
+    api::{MAX_POLL_WAIT, POLL_PATH, PollReply, PollRequest, Upload},
     client::select_error,
 };
 
@@ -27,7 +27,7 @@ const MIN_SILENCE: Duration = Duration::from_secs(2);
 
 /// Waits up to `wait` for a directory newer than `current`. `None` means that a controller confirms `current` is the
 /// newest. The caller verifies the update by applying it, and after an error calls again within 2 seconds, because a
-/// controller that has just started waits for these calls.
+/// controller that has just started waits for these calls. A relay passes its `log`, which the call keeps current.
 ///
 /// All replicas are polled at once, so that a frozen one delays nothing. One that fails is polled again for as long as
 /// another holds its poll, because that other may freeze after the first has come back.
@@ -35,6 +35,7 @@ pub async fn poll_directory(
     dialer: &Dialer,
     identity: &Identity,
     current: Option<&Directory>,
+    log: Option<&LogCopy>,
     wait: Duration,
 ) -> Result<Option<Update>, Error> {
     let client = Client::for_node(dialer, identity, current);
@@ -46,7 +47,7 @@ pub async fn poll_directory(
             active_count.fetch_add(1, Relaxed);
         }
         let replica = Client { addresses: vec![client.addresses[index].clone()], ..client.clone() };
-        (index, poll_with_hedges(&replica, current, wait).await)
+        (index, poll_with_hedges(&replica, current, log, wait).await)
     };
     let mut polls: FuturesUnordered<_> = (0..client.addresses.len()).map(|index| poll_address(index, false)).collect();
     let mut error = Error::NoController;
@@ -76,11 +77,12 @@ struct Activity {
 async fn poll_with_hedges(
     client: &Client<'_>,
     current: Option<&Directory>,
+    log: Option<&LogCopy>,
     wait: Duration,
 ) -> Result<Option<Update>, Error> {
     let activity = Activity::default();
     let (mut first_poll, mut hedges) =
-        (Box::pin(poll_replica(client, current, wait, &activity)), FuturesUnordered::new());
+        (Box::pin(poll_replica(client, current, log, wait, &activity)), FuturesUnordered::new());
     loop {
         tokio::select! {
             result = &mut first_poll => return result,
@@ -89,7 +91,7 @@ async fn poll_with_hedges(
             },
             () = activity.progress.notified() => {}
             () = tokio::time::sleep((wait + SILENCE_MARGIN).max(MIN_SILENCE)) => if !activity.is_uploading.load(Relaxed) {
-                hedges.push(poll_replica(client, current, Duration::ZERO, &activity));
+                hedges.push(poll_replica(client, current, log, Duration::ZERO, &activity));
             },
         }
     }
@@ -98,25 +100,41 @@ async fn poll_with_hedges(
 async fn poll_replica(
     client: &Client<'_>,
     current: Option<&Directory>,
+    log: Option<&LogCopy>,
     wait: Duration,
     activity: &Activity,
 ) -> Result<Option<Update>, Error> {
     let held = current.map(|directory| (directory.version(), directory.head().compute_digest()));
-    let mut request = PollRequest { held, upload: None, wait: wait.min(MAX_POLL_WAIT) };
-    let (timeout, record_progress) = (request.wait + TRANSFER_TIMEOUT, || activity.progress.notify_one());
+    let (wait, mut upload) = (wait.min(MAX_POLL_WAIT), None);
+    let record_progress = || activity.progress.notify_one();
     loop {
-        match (client.send_observed_request(POLL_PATH, &request, timeout, &record_progress).await?.0, current) {
-            (PollReply::Unchanged, _) => return Ok(None),
-            (PollReply::Changed(update), _) => return Ok(Some(*update)),
-            (PollReply::UploadRequired, Some(directory)) if request.upload.is_none() => {
-                activity.is_uploading.store(true, Relaxed);
-                request.upload = Some(Box::new(directory.create_update(0, Scope::Full)));
+        let held_log = if let Some(log) = log { Some(log.get_held_log().await) } else { None };
+        let request = PollRequest { held, log: held_log, upload, wait };
+        let (reply, address) =
+            client.send_observed_request(POLL_PATH, &request, wait + TRANSFER_TIMEOUT, &record_progress).await?;
+        let create_error = |reason: String| Error::RequestFailed { address: address.clone(), reason };
+        let describe_log_error = |error| create_error(format!("cannot access the copy of the log: {error}"));
+        upload = match (reply, current, log) {
+            (PollReply::Changes { update, blocks }, ..) => {
+                if let Some(log) = log {
+                    log.start_append(blocks).await;
+                }
+                return Ok(update.map(|update| *update));
             }
-            (PollReply::UploadRequired, _) => {
-                let (address, reason) =
-                    (client.addresses.concat(), "it asked for an upload that it cannot need".into());
-                return Err(Error::RequestFailed { address, reason });
+            (PollReply::DirectoryRequired, Some(directory), _)
+                if !matches!(request.upload, Some(Upload::Directory(_))) =>
+            {
+                Some(Upload::Directory(Box::new(directory.create_update(0, Scope::Full))))
             }
-        }
+            (PollReply::BlocksRequired { sequence }, _, Some(log)) => {
+                Some(Upload::Blocks(log.read_blocks(sequence).await.map_err(describe_log_error)?))
+            }
+            (PollReply::TruncateLog { sequence }, _, Some(log)) => {
+                log.truncate(sequence).await.map_err(describe_log_error)?;
+                None
+            }
+            _ => return Err(create_error("it asked for an upload that it cannot need".into())),
+        };
+        activity.is_uploading.fetch_or(upload.is_some(), Relaxed);
     }
 }

@@ -12,7 +12,7 @@ use weir_directory::{
     Signed, StateDirectory, StoreError, Update,
 };
 use weir_enrollment::{
-    Error, RenewalState,
+    Error, LogCopy, RenewalState,
     api::{REPORT_INTERVAL, Refusal, ReportRequest, ReportedState},
     fetch_endorsement, get_unix_seconds, poll_directory, send_report,
 };
@@ -155,6 +155,8 @@ pub struct ControlPlane {
     keys: PublicKeys,
     directories: watch::Receiver<Option<Arc<Directory>>>,
     cache: Option<DirectoryCache>,
+    /// A relay's copy of the controllers' log.
+    log: Option<LogCopy>,
     contact: watch::Sender<Contact>,
 }
 
@@ -169,7 +171,9 @@ enum Contact {
 
 impl ControlPlane {
     pub fn new(state: &NodeState, dialer: Dialer) -> Self {
+        let is_relay = state.identity.borrow().credential().role == Role::Relay;
         Self {
+            log: state.cache.as_ref().filter(|_| is_relay).map(|cache| LogCopy::new(cache.state_directory.clone())),
             dialer,
             identity: state.identity.clone(),
             keys: state.identity.borrow().credential().keys,
@@ -303,7 +307,7 @@ impl ControlPlane {
     /// while a crash of every node could lose it.
     async fn fetch_update(&self, current: Option<&Directory>, wait: Duration) -> Result<Option<Update>, Error> {
         let identity = self.identity.borrow().clone();
-        let mut poll = std::pin::pin!(poll_directory(&self.dialer, &identity, current, wait));
+        let mut poll = std::pin::pin!(poll_directory(&self.dialer, &identity, current, self.log.as_ref(), wait));
         let update = match tokio::time::timeout(CONTACT_TIMEOUT, &mut poll).await {
             Ok(result) => result?,
             Err(_) => {

@@ -1,93 +1,18 @@
 //! The network's access record: who reached what, and what clients have reported for the help desk.
-//!
-//! It takes no lock of the controller's other data. On SQLite it has a file of its own, so that its writes never delay
-//! a revocation and a backup stays small.
 
 mod ingest;
 mod query;
 mod retention;
 mod user;
 
-use std::{
-    path::PathBuf,
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
-    time::SystemTime,
-};
+use std::time::SystemTime;
 
-use sqlx::{Any, AnyPool, any::AnyPoolOptions, pool::PoolConnection};
-use tokio::sync::{Mutex, OnceCell, Semaphore};
-use weir_directory::{StateDirectory, access::UnixMilliseconds};
+use weir_directory::access::UnixMilliseconds;
 
 pub use self::{
     query::{AccessFilter, AccessRow, MAX_ROW_COUNT},
     user::{DeviceEntry, ErrorEntry, PathEntry, UserDetails},
 };
-use crate::{
-    config::{ControllerConfig, DatabaseLocation},
-    database::{Database, prepare_sqlite_file},
-    error::Error,
-};
-
-const SQLITE_FILE: &str = "access.db";
-/// The cache holds the index pages that a batch changes, and checkpoints are rare because each rewrites those pages.
-const SQLITE_SETTINGS: &str = "PRAGMA busy_timeout = 60000; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; \
-    PRAGMA cache_size = -65536; PRAGMA wal_autocheckpoint = 32768";
-/// How many of the database's connections queries may occupy. Writes take one more.
-const MAX_QUERY_COUNT: usize = 2;
-
-pub(crate) struct AccessStore {
-    /// `None` on PostgreSQL.
-    sqlite_path: Option<PathBuf>,
-    sqlite_pool: OnceCell<AnyPool>,
-    /// It is cleared by a failure, since a restoration may have dropped the tables.
-    has_tables: AtomicBool,
-    /// Fair, unlike SQLite's own lock.
-    write_lock: Mutex<()>,
-    query_slots: Semaphore,
-}
-
-impl AccessStore {
-    /// Opens nothing before the first use.
-    pub fn new(config: &ControllerConfig, state_directory: &StateDirectory) -> Result<Self, Error> {
-        let sqlite_path = match config.locate_database()? {
-            DatabaseLocation::Sqlite(None) => Some(state_directory.path().join(SQLITE_FILE)),
-            DatabaseLocation::Sqlite(Some(path)) => Some(path.with_added_extension("access")),
-            DatabaseLocation::PostgreSql(_) => None,
-        };
-        let (sqlite_pool, has_tables, write_lock) = Default::default();
-        Ok(Self { sqlite_path, sqlite_pool, has_tables, write_lock, query_slots: Semaphore::new(MAX_QUERY_COUNT) })
-    }
-
-    async fn acquire_connection(&self, database: &Database) -> Result<PoolConnection<Any>, Error> {
-        let pool = match &self.sqlite_path {
-            Some(path) => self.sqlite_pool.get_or_try_init(async || open_sqlite_pool(path)).await?,
-            None => &database.pool,
-        };
-        let mut connection = pool.acquire().await?;
-        if !self.has_tables.load(Relaxed) {
-            sqlx::raw_sql(include_str!("schema.sql")).execute(&mut *connection).await?;
-            self.has_tables.store(true, Relaxed);
-        }
-        Ok(connection)
-    }
-
-    fn track_failure<T>(&self, result: Result<T, Error>) -> Result<T, Error> {
-        result.inspect_err(|_| self.has_tables.store(false, Relaxed))
-    }
-
-    pub async fn close(&self) {
-        if let Some(pool) = self.sqlite_pool.get() {
-            pool.close().await;
-        }
-    }
-}
-
-fn open_sqlite_pool(path: &std::path::Path) -> Result<AnyPool, Error> {
-    let options = AnyPoolOptions::new().max_connections(MAX_QUERY_COUNT as u32 + 1).after_connect(|connection, _| {
-        Box::pin(async move { sqlx::raw_sql(SQLITE_SETTINGS).execute(connection).await.map(drop) })
-    });
-    Ok(options.connect_lazy_with(sqlx::ConnectOptions::disable_statement_logging(prepare_sqlite_file(path)?)))
-}
 
 pub(crate) fn get_unix_milliseconds() -> UnixMilliseconds {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64

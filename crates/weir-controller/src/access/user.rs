@@ -11,12 +11,12 @@ use weir_directory::{
 
 use super::AccessFilter;
 use crate::{
+    account::Kind,
     controller::Controller,
     database::{get_encoded, get_unsigned},
     error::{Error, refuse_input},
     fleet::SessionEntry,
     identities::IdentitySummary,
-    records::Kind,
 };
 
 /// Errors and the last contact are looked for among this many of the newest streams.

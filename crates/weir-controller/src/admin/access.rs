@@ -8,12 +8,13 @@ use weir_directory::{Name, access::UnixMilliseconds, diagnosis::PathDiagnosis};
 
 use super::{
     api::{AccessFilter, AccessRow, AdminReply, DeviceEntry, ErrorEntry, UserDetails},
-    output::{TableRow, format_json, format_optional, format_rows, format_time},
+    output::{TableRow, format_json, format_optional, format_rows},
 };
 use crate::{
     access::MAX_ROW_COUNT,
     error::{Error, refuse_input},
     fleet::format_variant,
+    identities::format_time,
     identities::join_names,
 };
 

@@ -10,10 +10,12 @@ use weir_directory::{Name, Signature, UnixSeconds, VerifyingKey, encode};
 pub use super::certificate::AdminCertificate;
 pub use crate::{
     access::{AccessFilter, AccessRow, DeviceEntry, ErrorEntry, PathEntry, UserDetails},
-    audit::{AuditEntry, AuditVerification},
+    account::{AdminRole, Kind},
+    audit::AuditVerification,
+    entry::{AuditEntry, Recovery},
     fleet::{NodeEntry, NodeHealth, Problems, ServiceEntry, ServiceState, SessionEntry},
-    identities::{IdentityState, IdentitySummary, InviteReply, InviteRequest, Invitee, IssuedToken, Roster},
-    records::Kind,
+    identities::{DeviceSummary, GrantSummary, IdentityState, IdentitySummary, Invitee, Roster},
+    invitation::{InviteReply, InviteRequest, IssuedToken},
     staff::{SyncReply, SyncRequest},
     topology::{Change, Loss},
 };
@@ -25,37 +27,23 @@ pub(crate) const SKIP_CONTEXT: &str = "weir/2 skip-catch-up";
 pub(crate) const ADMIN_TIMEOUT: Duration = Duration::from_secs(300);
 
 /// The query of a request.
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone, Copy, Default)]
 pub(crate) struct RequestOptions {
     /// The command's random id. With it, the tokens of a reply count as undelivered until
     /// [`AdminRequest::ConfirmDelivery`].
     pub command_id: Option<i64>,
     /// [`AdminRequest::Apply`] makes no other changes than those with this digest.
     pub preview_digest: Option<i64>,
-    /// How many changes the command has received in [`AdminReply::PartlySynced`].
-    pub reported_change_count: Option<i64>,
-    /// An earlier attempt got no result, so what other commands have done since its first write counts as later.
-    pub has_failed_over: bool,
 }
 
 impl RequestOptions {
     pub fn parse_query(query: &str) -> Self {
         let get_value = |name| form_urlencoded::parse(query.as_bytes()).find(|(key, _)| key == name)?.1.parse().ok();
-        Self {
-            command_id: get_value("command"),
-            preview_digest: get_value("preview"),
-            reported_change_count: get_value("reported"),
-            has_failed_over: get_value("failover").is_some(),
-        }
+        Self { command_id: get_value("command").filter(|id| *id != 0), preview_digest: get_value("preview") }
     }
 
     pub fn to_query(self) -> String {
-        let pairs = [
-            ("command", self.command_id),
-            ("preview", self.preview_digest),
-            ("reported", self.reported_change_count),
-            ("failover", self.has_failed_over.then_some(1)),
-        ];
+        let pairs = [("command", self.command_id), ("preview", self.preview_digest)];
         let pairs = pairs.into_iter().filter_map(|(name, value)| Some((name, value?.to_string())));
         form_urlencoded::Serializer::new(String::new()).extend_pairs(pairs).finish()
     }
@@ -76,7 +64,7 @@ pub enum AdminRequest {
     Revoke { names: Vec<Name>, allow_unknown: bool },
     List { kind: Option<Kind> },
     GetAudit { name: Option<Name>, limit: u32 },
-    AddAdmin { name: Name, key: VerifyingKey },
+    AddAdmin { name: Name, role: AdminRole, key: VerifyingKey },
     RotateKey,
     RetireKeys { allow_unrenewed: bool },
     Backup,
@@ -89,19 +77,30 @@ pub enum AdminRequest {
     SkipCatchUpWithKey { signature: Signature },
     ListAccesses(AccessFilter),
     ShowUser { name: Name },
+    ListDevices { name: Option<Name> },
+    RevokeDevice { name: Name, device: Name },
+    SetGrant { name: Name, group: Name, duration: Option<Duration> },
+    Recover { approval: Approval<Vec<Change>> },
 }
 
 impl AdminRequest {
-    /// Returns whether it changes the network in one transaction, so that a repetition needs only the first reply.
-    pub(crate) fn is_single_write(&self) -> bool {
+    pub(crate) fn is_read_only(&self) -> bool {
         matches!(
             self,
-            Self::Apply { .. }
-                | Self::SetGroups { .. }
-                | Self::Revoke { .. }
-                | Self::AddAdmin { .. }
-                | Self::RotateKey
-                | Self::RetireKeys { .. }
+            Self::GetStatus
+                | Self::GetTopology
+                | Self::List { .. }
+                | Self::ListDevices { .. }
+                | Self::ListNodes
+                | Self::ListServices
+                | Self::ListSessions { .. }
+                | Self::GetAudit { .. }
+                | Self::VerifyAudit
+                | Self::ListAccesses(_)
+                | Self::ShowUser { .. }
+                | Self::Apply { approval: Approval::DryRun, .. }
+                | Self::Sync { approval: Approval::DryRun, .. }
+                | Self::Recover { approval: Approval::DryRun }
         )
     }
 }
@@ -132,6 +131,8 @@ pub struct AdminResponse {
     pub newest_key: VerifyingKey,
     /// Replaces the caller's.
     pub renewed_certificate: Option<AdminCertificate>,
+    /// False if the request has made a change that none of the enrolled relays holds yet.
+    pub is_replicated: bool,
     pub reply: AdminReply,
 }
 
@@ -151,10 +152,30 @@ pub enum AdminReply {
     Nodes(Vec<NodeEntry>),
     Services(Vec<ServiceEntry>),
     Sessions(Vec<SessionEntry>),
-    // A `sync` made these changes and was then superseded or interrupted. The caller sends it again.
-    PartlySynced(Vec<Change>),
     Accesses { rows: Vec<AccessRow>, is_truncated: bool },
     User(Box<UserDetails>),
+    Devices(Vec<DeviceSummary>),
+    Recovery(RecoveryReply),
+}
+
+impl AdminReply {
+    pub(crate) fn get_tokens(&mut self) -> &mut [IssuedToken] {
+        match self {
+            Self::Invited(InviteReply { tokens, .. }) | Self::Synced(SyncReply { tokens, .. }) => tokens,
+            _ => &mut [],
+        }
+    }
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct RecoveryReply {
+    /// `None` if the database has never been found to be behind.
+    pub report: Option<Recovery>,
+    /// The nodes that hold changes which a retired key has signed.
+    pub untrusted_sources: Vec<Name>,
+    /// What accepting those does.
+    pub changes: Vec<Change>,
+    pub is_applied: bool,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

@@ -5,7 +5,10 @@ use std::{path::PathBuf, time::Duration};
 use clap::{Args, Subcommand};
 use weir_directory::Name;
 
-use super::{api::Kind, staff_list::ColumnOptions};
+use super::{
+    api::{AdminRole, Kind},
+    staff_list::ColumnOptions,
+};
 
 /// Manage a network's topology, identities and keys
 #[derive(Debug, Clone, Args)]
@@ -64,6 +67,23 @@ pub enum AdminCommand {
         #[arg(long, conflicts_with = "groups")]
         none: bool,
     },
+    /// Add a technician to a group for a limited time
+    Grant {
+        name: Name,
+        group: Name,
+        /// How long the membership lasts, such as 8h
+        #[arg(long = "for", value_name = "DURATION", value_parser = humantime::parse_duration)]
+        #[arg(required_unless_present = "end")]
+        duration: Option<Duration>,
+        /// End the membership now
+        #[arg(long, conflicts_with = "duration")]
+        end: bool,
+    },
+    /// List devices, with their versions and last contacts
+    Devices {
+        /// Only the devices of this technician
+        name: Option<Name>,
+    },
     /// List identities
     List { kind: Option<Kind> },
     /// Revoke the credentials and unused tokens of technicians, relays, connectors or admins
@@ -73,6 +93,9 @@ pub enum AdminCommand {
         /// Also revoke names that the database does not know, as after a restoration
         #[arg(long)]
         force: bool,
+        /// Revoke only this device of the technician
+        #[arg(long, conflicts_with = "force")]
+        device: Option<Name>,
     },
     /// Show the newest entries of the audit log
     Audit {
@@ -89,6 +112,9 @@ pub enum AdminCommand {
         name: Name,
         #[arg(long, value_name = "FILE")]
         output: PathBuf,
+        /// What the admin may do
+        #[arg(long, value_enum, default_value = "owner")]
+        role: AdminRole,
         /// Sign with the key on this controller machine, when no admin credential is left
         #[arg(long)]
         offline: bool,
@@ -103,8 +129,8 @@ pub enum AdminCommand {
     },
     /// Save a consistent copy of the SQLite database
     Backup { file: PathBuf },
-    /// Create an empty database for this machine's `network-key`, when the network's database is lost
-    Recover,
+    /// Create an empty database if this machine's is lost, and otherwise show what a restoration could not restore
+    Recover(ApprovalArgs),
     /// Let a started controller answer although too few relays have reported
     SkipCatchUp,
 }
@@ -134,6 +160,9 @@ pub struct InviteArgs {
     /// Also invite names that have enrolled or are revoked; using the token revokes the previous credential
     #[arg(long)]
     pub re_enroll: bool,
+    /// Add a device with this name, and keep the technician's other devices
+    #[arg(long)]
+    pub device: Option<Name>,
 }
 
 #[derive(Debug, Clone, Args)]

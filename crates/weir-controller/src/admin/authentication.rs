@@ -1,17 +1,18 @@
 //! Checks, records, issues and renews admin certificates.
 
-use sqlx::AnyConnection;
-use weir_directory::{AdmissionError, Contents, Name, UnixSeconds, VerifyingKey};
+use std::sync::Arc;
+
+use weir_directory::{AdmissionError, Name, UnixSeconds, VerifyingKey};
 use weir_enrollment::{api::Refusal, get_unix_seconds};
 
-use super::certificate::{AdminCertificate, Validity};
+use super::certificate::{AdminCertificate, CertificateBody, Validity};
 use crate::{
+    account::{Account, AdminRole, Device, Kind},
     controller::Controller,
-    database::get_unsigned,
-    enrollment::check_enrollment,
+    enrollment::NewDevice,
     error::{Error, refuse_input},
-    records::{Enrollment, Kind, Record, Subject, load_record, save_enrollments},
-    transaction::Transaction,
+    snapshot::Snapshot,
+    transaction::{Transaction, WriteMode},
 };
 
 /// A certificate is renewed by the first command after this fraction of its lifetime.
@@ -24,146 +25,156 @@ impl Controller {
         certificate: &AdminCertificate,
         tls_key: VerifyingKey,
     ) -> Result<(), Error> {
-        // A refresh queues behind this replica's own writes, so it is needed only for a key that may be new.
-        if certificate.verify(self.get_snapshot().authority.chain(), tls_key).is_err() {
+        let check = |snapshot: &Snapshot| -> Result<_, Refusal> {
+            certificate.verify(snapshot.authority.chain(), tls_key)?;
+            check_admin(snapshot, certificate).map(drop)
+        };
+        if check(&self.get_snapshot()).is_err() {
             self.refresh_snapshot().await?;
-            certificate.verify(self.get_snapshot().authority.chain(), tls_key)?;
-        }
-        self.check_admin(certificate).await.map(drop)
-    }
-
-    /// `certificate` has a valid signature.
-    pub(super) async fn check_admin(&self, certificate: &AdminCertificate) -> Result<Enrollment, Error> {
-        let mut connection = self.database.pool.acquire().await?;
-        let admin = certificate.to_enrollment(load_expiry(&mut connection, certificate).await?);
-        let (record, snapshot) = (load_record(&mut connection, &admin.subject.name).await?, self.get_snapshot());
-        check_enrollment(&snapshot, &admin, &record)?;
-        let is_expired = get_unix_seconds() >= admin.expires_at;
-        // Unlike a node's, it cannot be renewed afterwards: a stolen copy would have every right again.
-        let oldest_key_index = snapshot.authority.oldest_key_index;
-        let is_retired = admin.key_index < oldest_key_index
-            && (certificate.validity != Validity::Undated
-                || !was_retired_before_upgrade(&mut connection, oldest_key_index).await?);
-        match is_retired.then_some(AdmissionError::RetiredKey).or(is_expired.then_some(AdmissionError::Expired)) {
-            Some(error) => Err(create_renewal_refusal(error).into()),
-            None => Ok(admin),
-        }
-    }
-
-    /// Records the certificate's first use, for `list`. Later uses take no write lock.
-    pub(super) async fn record_admin(&self, admin: Enrollment) -> Result<(), Error> {
-        let record = load_record(&mut *self.database.pool.acquire().await?, &admin.subject.name).await?;
-        let is_recorded = |row: &Enrollment| row.key_index >= admin.key_index && row.expires_at >= admin.expires_at;
-        if check_enrollment(&self.get_snapshot(), &admin, &record)?.is_some_and(is_recorded) {
-            return Ok(());
-        }
-        let mut transaction = self.begin_urgent_transaction(admin.subject.name.as_str()).await?;
-        let record = load_record(transaction.connection(), &admin.subject.name).await?;
-        match check_enrollment(&transaction.base, &admin, &record)? {
-            None => transaction.enroll_admin(admin, &record).await?,
-            Some(row) => {
-                let (key_index, expires_at) =
-                    (row.key_index.max(admin.key_index), row.expires_at.max(admin.expires_at));
-                save_enrollments(transaction.connection(), &[Enrollment { key_index, expires_at, ..admin }]).await?
+            // Only the log that the catch-up brings knows when a certificate of an earlier release expires.
+            if certificate.validity.get_expiry().is_none() && self.get_snapshot().marks.import.admin_lifetime == 0 {
+                let _ = self.wait_for_startup().await;
             }
         }
-        transaction.commit().await.map(drop)
+        Ok(check(&self.get_snapshot())?)
+    }
+
+    /// Records the certificate's first use, for `list`. Later uses write nothing.
+    pub(super) async fn record_admin(&self, certificate: &AdminCertificate) -> Result<(), Error> {
+        let is_recorded = |snapshot: &Snapshot| -> Result<_, Refusal> {
+            let expires_at = check_admin(snapshot, certificate)?;
+            let is_current = |it: &Device| it.key_index >= certificate.body.key_index && it.expires_at >= expires_at;
+            Ok(find_device(snapshot, certificate).is_some_and(|it| it.keys.is_some() && is_current(it)))
+        };
+        if !is_recorded(&self.get_snapshot())? {
+            let record_use = |transaction: &mut Transaction<'_>| {
+                if !is_recorded(transaction.base)? {
+                    let expires_at = check_admin(transaction.base, certificate)?;
+                    transaction.record_certificate(certificate, certificate.body.key_index, expires_at)?;
+                }
+                Ok(())
+            };
+            self.write(certificate.body.name.as_str(), WriteMode::Command, record_use).await?;
+        }
+        Ok(())
     }
 
     /// Returns a new certificate if `certificate` is due, has another lifetime than the configured one, or is signed by a
     /// key that is no longer the newest.
     pub(super) async fn renew_admin(&self, certificate: &AdminCertificate) -> Result<Option<AdminCertificate>, Error> {
-        let lifetime = self.config.admin_credential_lifetime;
-        if let Validity::Period { issued_at, expires_at } = certificate.validity
+        let (lifetime, body) = (self.config.admin_credential_lifetime, &certificate.body);
+        if let Validity::Period { issued_at, expires_at, .. } = certificate.validity
             && expires_at.saturating_sub(issued_at) == lifetime.as_secs()
             && get_unix_seconds().saturating_sub(issued_at) <= lifetime.as_secs() / RENEWAL_DIVISOR
-            && certificate.body.key_index >= self.get_snapshot().authority.chain().newest_index()
+            && body.key_index >= self.get_snapshot().authority.chain().newest_index()
         {
             return Ok(None);
         }
-        // The catch-up may bring its revocation.
-        self.check_caught_up()?;
-        self.record_admin(self.check_admin(certificate).await?).await?;
-        let (body, name) = (&certificate.body, certificate.body.name.as_str());
-        let mut transaction = self.begin_urgent_transaction(name).await?;
-        let renewed = AdminCertificate::new(
-            &transaction.authority,
-            body.name.clone(),
-            body.generation,
-            body.key,
-            transaction.now,
-            lifetime,
-        );
-        let admin = renewed.to_enrollment(load_expiry(transaction.connection(), &renewed).await?);
-        let record = load_record(transaction.connection(), &body.name).await?;
-        check_enrollment(&transaction.base, &admin, &record)?;
-        transaction.record_audit("renew", name, format!("admin, key {}", admin.key_index));
-        // The caller may be unable to save the certificate, so its key counts only from its first use.
-        save_enrollments(transaction.connection(), &[Enrollment { key_index: body.key_index, ..admin }]).await?;
-        transaction.commit().await?;
-        Ok(Some(renewed))
+        let renew = |transaction: &mut Transaction<'_>| {
+            check_admin(transaction.base, certificate)?;
+            let (authority, now, role) = (&transaction.authority, transaction.now, certificate.get_role());
+            let renewed =
+                AdminCertificate::new(authority, body.name.clone(), role, body.generation, body.key, now, lifetime);
+            // The caller may be unable to save the certificate, so its key counts only from its first use.
+            transaction.record_certificate(certificate, body.key_index, now + lifetime.as_secs())?;
+            transaction.record_audit("renew", body.name.as_str(), format!("admin, key {}", renewed.body.key_index));
+            Ok(Some(renewed))
+        };
+        Ok(self.write(body.name.as_str(), WriteMode::Command, renew).await?.0)
     }
 }
 
 impl Transaction<'_> {
-    pub(super) async fn add_admin(&mut self, name: Name, key: VerifyingKey) -> Result<AdminCertificate, Error> {
-        let record = load_record(self.connection(), &name).await?;
-        let is_retry = |row: &Enrollment| row.keys.signing == key && !row.subject.is_revoked(self.contents());
-        if record.has_credential(self.contents().identities.get(name.as_str()))
-            && !record.enrollment.as_ref().is_some_and(is_retry)
-        {
-            return Err(refuse_input(None, format!("the name {name:?} is in use; revoke it first")).into());
+    pub(super) fn add_admin(
+        &mut self,
+        name: &Name,
+        role: AdminRole,
+        key: VerifyingKey,
+    ) -> Result<AdminCertificate, Refusal> {
+        if self.get_account(name).is_some_and(|account| !account.devices.is_empty()) {
+            return Err(refuse_input(None, format!("the name {name:?} is in use; revoke it first")));
         }
-        let generation = self.create_generation(&name, Some(&record));
-        let lifetime = self.controller.config.admin_credential_lifetime;
-        let certificate = AdminCertificate::new(&self.authority, name, generation, key, self.now, lifetime);
-        let expires_at = load_expiry(self.connection(), &certificate).await?;
-        self.enroll_admin(certificate.to_enrollment(expires_at), &record).await?;
+        let (generation, lifetime) = (self.create_generation(name), self.config.admin_credential_lifetime);
+        let certificate =
+            AdminCertificate::new(&self.authority, name.clone(), role, generation, key, self.now, lifetime);
+        self.record_certificate(&certificate, certificate.body.key_index, self.now + lifetime.as_secs())?;
         Ok(certificate)
     }
 
-    async fn enroll_admin(&mut self, admin: Enrollment, record: &Record) -> Result<(), Error> {
-        check_admin_name(self.contents(), &admin.subject.name, record.get_newest_subject())?;
-        self.start_generation(admin.subject.clone(), admin.keys, Some(record));
-        save_enrollments(self.connection(), &[admin]).await
+    /// Enrolls the admin unless the account lists the certificate, and stores the two numbers.
+    fn record_certificate(
+        &mut self,
+        certificate: &AdminCertificate,
+        key_index: u32,
+        expires_at: UnixSeconds,
+    ) -> Result<(), Refusal> {
+        let (&CertificateBody { ref name, generation, .. }, keys) = (&certificate.body, certificate.get_keys());
+        let previous = find_device(self.base, certificate).filter(|device| device.keys.is_some());
+        if previous.is_none() {
+            check_admin_name(self.base, name)?;
+            let (kind, groups) = (Kind::Admin, Some(Vec::new()));
+            self.add_device(name, NewDevice { kind, groups, name: None, generation, keys, is_replacement: true });
+        }
+        let account = Arc::make_mut(self.accounts.get_mut(name).expect("an enrolled admin has an account"));
+        account.role = Some(certificate.get_role());
+        for device in &mut account.devices {
+            (device.key_index, device.expires_at) = (key_index.max(previous.map_or(0, |it| it.key_index)), expires_at);
+        }
+        Ok(())
     }
 }
 
-/// Refuses a name that belongs to a relay, a connector or an unrevoked technician. `subject` is the
-/// name's newest.
-pub(super) fn check_admin_name(contents: &Contents, name: &Name, subject: Option<&Subject>) -> Result<(), Refusal> {
-    let stored_kind = subject.filter(|it| !it.is_revoked(contents)).map(|it| it.kind);
-    let active_kind = stored_kind.or(Kind::find_in_identities(contents, name.as_str()));
-    match Kind::find_in_topology(contents, name.as_str()).or(active_kind) {
+fn find_device<'a>(snapshot: &'a Snapshot, certificate: &AdminCertificate) -> Option<&'a Device> {
+    let account = snapshot.get_account(&certificate.body.name).filter(|account| account.kind == Kind::Admin)?;
+    account.find_device(certificate.body.generation)
+}
+
+/// Returns the expiry of `certificate`, which has a valid signature, if it is still accepted.
+pub(super) fn check_admin(snapshot: &Snapshot, certificate: &AdminCertificate) -> Result<UnixSeconds, Refusal> {
+    let (body, import) = (&certificate.body, &snapshot.marks.import);
+    let is_successor = |device: &Device| {
+        device.generation > body.generation
+            || (device.generation == body.generation && device.keys.is_some_and(|keys| keys != certificate.get_keys()))
+    };
+    if snapshot.contents().is_revoked(&body.name, body.generation)
+        || snapshot.get_account(&body.name).is_some_and(|account| account.devices.iter().any(is_successor))
+    {
+        return Err(AdmissionError::Revoked.into());
+    }
+    // Unlike a node's, it cannot be renewed afterwards: a stolen copy would have every right again.
+    let oldest_key_index = snapshot.authority.oldest_key_index;
+    let is_exempt = certificate.validity == Validity::Undated && import.exempt_key_index == oldest_key_index;
+    let expires_at = certificate.validity.get_expiry().unwrap_or_else(|| compute_earlier_expiry(snapshot, certificate));
+    let error = match () {
+        () if body.key_index < oldest_key_index && !is_exempt => AdmissionError::RetiredKey,
+        () if get_unix_seconds() >= expires_at => AdmissionError::Expired,
+        () => return Ok(expires_at),
+    };
+    let message = format!("{error}; get another from `weir admin add-admin`, with --offline if no admin is left");
+    Err(refuse_input(None, message))
+}
+
+/// A certificate of an earlier release has no expiry, and the log's first entry fixes one. No later setting extends it.
+fn compute_earlier_expiry(snapshot: &Snapshot, certificate: &AdminCertificate) -> UnixSeconds {
+    let (import, issued_at) = (&snapshot.marks.import, certificate.validity.get_issue_time());
+    if import.admin_lifetime == 0 {
+        return 0;
+    }
+    let expires_at = issued_at.unwrap_or(import.imported_at).saturating_add(import.admin_lifetime);
+    // A certificate that is newer than the stored expiry is from a renewal that the database lacked.
+    let stored = import
+        .admin_expiries
+        .iter()
+        .find(|it| (&it.0, it.1) == (&certificate.body.name, certificate.body.generation))
+        .map(|it| it.2);
+    stored.filter(|time| *time > issued_at.unwrap_or(0)).map_or(expires_at, |time| time.min(expires_at))
+}
+
+/// Refuses a name that belongs to a relay, a connector or an unrevoked technician.
+pub(super) fn check_admin_name(snapshot: &Snapshot, name: &Name) -> Result<(), Refusal> {
+    let active_kind = snapshot.get_account(name).and_then(Account::get_active_kind);
+    match Kind::find_in_topology(snapshot.contents(), name.as_str()).or(active_kind) {
         None | Some(Kind::Admin) => Ok(()),
         Some(kind) => Err(refuse_input(None, format!("{name:?} is already the name of {}", kind.get_noun_phrase()))),
     }
-}
-
-/// Returns the signed expiry, or the one that the upgrade fixed for a certificate without one.
-async fn load_expiry(connection: &mut AnyConnection, certificate: &AdminCertificate) -> Result<UnixSeconds, Error> {
-    if let Validity::Period { expires_at, .. } = certificate.validity {
-        return Ok(expires_at);
-    }
-    let statement = "SELECT upgraded_at, upgrade_admin_lifetime, COALESCE(upgrade_expires_at, 0) AS stored_expiry \
-                     FROM network LEFT JOIN enrollments ON name = $1 AND generation = $2";
-    let query = sqlx::query(statement).bind(certificate.body.name.as_str()).bind(certificate.body.generation as i64);
-    let (row, issued_at) = (query.fetch_one(connection).await?, certificate.validity.get_issue_time());
-    let start = issued_at.unwrap_or(get_unsigned(&row, "upgraded_at")?);
-    let expires_at = start.saturating_add(get_unsigned(&row, "upgrade_admin_lifetime")?);
-    // A certificate that is newer than the stored expiry is from a renewal that the database lacks.
-    let stored_expiry = Some(get_unsigned(&row, "stored_expiry")?).filter(|it| *it > issued_at.unwrap_or(0));
-    Ok(stored_expiry.map_or(expires_at, |it| it.min(expires_at)))
-}
-
-/// Returns whether version 0.1.0 retired the keys below `oldest_key_index`. Its retirements did not apply to admins, and
-/// its audit entries have no tag.
-async fn was_retired_before_upgrade(connection: &mut AnyConnection, oldest_key_index: u32) -> Result<bool, Error> {
-    let statement = "SELECT detail, tag FROM audit_log WHERE action = 'retire-keys' ORDER BY sequence DESC LIMIT 1";
-    let entry: Option<(String, i64)> = sqlx::query_as(statement).fetch_optional(connection).await?;
-    Ok(entry == Some((format!("accepted keys: {oldest_key_index} to {oldest_key_index}"), 0)))
-}
-
-fn create_renewal_refusal(error: AdmissionError) -> Refusal {
-    refuse_input(None, format!("{error}; get another from `weir admin add-admin`, with --offline if no admin is left"))
 }

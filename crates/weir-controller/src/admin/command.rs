@@ -1,10 +1,8 @@
 //! Runs `weir admin` commands.
 
 use std::{
-    collections::HashSet,
     io::{self, IsTerminal, Write},
     path::{Path, PathBuf},
-    sync::atomic::{AtomicBool, Ordering},
     time::Duration,
 };
 
@@ -17,24 +15,25 @@ use weir_transport::Dialer;
 
 use super::{
     api::{
-        ADMIN_PATH, AdminReply, AdminRequest, AdminResponse, Approval, AuditVerification, InviteRequest, Invitee,
-        IssuedToken, Kind, NetworkStatus, RequestOptions, Roster, SKIP_CONTEXT, SyncRequest, compute_preview_digest,
+        ADMIN_PATH, AdminReply, AdminRequest, AdminResponse, AdminRole, Approval, AuditVerification, InviteRequest,
+        Invitee, IssuedToken, Kind, NetworkStatus, RequestOptions, Roster, SKIP_CONTEXT, SyncRequest,
+        compute_preview_digest,
     },
     arguments::{AdminArgs, AdminCommand, ApprovalArgs, InviteArgs, RosterArgs, SyncArgs},
     credential::AdminCredential,
     offline::check_offline_name,
     output::{
-        abbreviate_names, format_change_count, format_changes, format_json, format_losses, format_rows,
-        format_staff_totals, format_status, format_time, format_tokens,
+        abbreviate_names, format_change_count, format_changes, format_json, format_losses, format_recovery,
+        format_rows, format_staff_totals, format_status, format_tokens, format_untrusted_changes,
     },
     output_file::{check_creatable, create_file, write_file},
     staff_list::StaffList,
 };
 use crate::{
     config::{ControllerConfig, DatabaseLocation},
-    controller::{Controller, load_stored_key_file},
+    controller::{Controller, load_stored_snapshot},
     error::{Error, refuse_input},
-    identities::join_names,
+    identities::{format_time, join_names},
     key_file::{self, KeyFile},
     topology::Change,
 };
@@ -45,9 +44,9 @@ const KEY_FILE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The further wait if the command cannot read the database, whose password only the replica may have.
 const KEY_FILE_FALLBACK_TIMEOUT: Duration = Duration::from_secs(5);
 const KEY_FILE_POLL_INTERVAL: Duration = Duration::from_millis(20);
-/// How long a failed `sync` waits for the list of its committed changes.
-const PROGRESS_QUERY_TIMEOUT: Duration = Duration::from_secs(20);
-const PROGRESS_QUERY_INTERVAL: Duration = Duration::from_secs(1);
+const CREATED_MESSAGE: &str = "Created an empty database. Start the controller, which restores the log from the relays, \
+    and then run `weir admin recover` again for the result.\n";
+const UNREPLICATED_WARNING: &str = "No relay has saved this change yet, so the loss of the database could undo it.";
 const UNGROUPED_WARNING: &str = "In no group, and so unable to reach any service";
 
 /// The `[admin]` table.
@@ -79,7 +78,6 @@ pub async fn run(args: AdminArgs, context: &AdminContext, output: &mut (dyn Writ
         command_id,
         preview_digest: None,
         committed_changes: Vec::new(),
-        has_failed_over: AtomicBool::new(false),
         has_tokens_in_output: false,
     };
     let result = run.execute_command(args.command).await.and_then(|text| {
@@ -103,9 +101,8 @@ struct AdminRun<'a> {
     is_json: bool,
     command_id: i64,
     preview_digest: Option<i64>,
-    /// The changes of `sync` so far. A repetition would not show them, so any error includes them.
+    /// Those of a `sync`. A repetition would not show them, so a later error includes them.
     committed_changes: Vec<Change>,
-    has_failed_over: AtomicBool,
     has_tokens_in_output: bool,
 }
 
@@ -113,11 +110,13 @@ impl AdminRun<'_> {
     async fn execute_command(&mut self, command: AdminCommand) -> Result<String, Error> {
         let (request, confirmation) = match command {
             AdminCommand::Init { addresses, name } => return self.create_network(addresses, name).await,
-            AdminCommand::Recover => return self.create_recovery_database().await,
+            AdminCommand::Recover(approval) => return self.recover(approval).await,
             AdminCommand::Apply { file, approval } => return self.apply_file(&file, approval).await,
             AdminCommand::Invite(args) => return self.invite(args).await,
             AdminCommand::Sync(args) => return self.sync_staff(args).await,
-            AdminCommand::AddAdmin { name, output, offline } => return self.add_admin(name, &output, offline).await,
+            AdminCommand::AddAdmin { name, output, role, offline } => {
+                return self.add_admin(name, role, &output, offline).await;
+            }
             AdminCommand::Backup { file } => return self.save_backup(&file).await,
             AdminCommand::Status => (AdminRequest::GetStatus, None),
             AdminCommand::SkipCatchUp => {
@@ -140,7 +139,21 @@ impl AdminRun<'_> {
                 let confirmation = format!("The groups of {name} are now [{}].", join_names(&groups));
                 (AdminRequest::SetGroups { name, groups }, Some(confirmation))
             }
-            AdminCommand::Revoke { names, force } => {
+            AdminCommand::Devices { name } => (AdminRequest::ListDevices { name }, None),
+            AdminCommand::Grant { name, group, duration, .. } => {
+                let confirmation = match duration.map(humantime::format_duration) {
+                    Some(duration) => format!("{name} is in {group} for {duration}."),
+                    None => format!("Ended the grant of {group} to {name}."),
+                };
+                (AdminRequest::SetGrant { name, group, duration }, Some(confirmation))
+            }
+            AdminCommand::Revoke { names, device: Some(device), .. } => {
+                let [name] =
+                    <[Name; 1]>::try_from(names).map_err(|_| refuse_input(None, "--device needs exactly one name"))?;
+                let confirmation = format!("Revoked the device {device} of {name}.");
+                (AdminRequest::RevokeDevice { name, device }, Some(confirmation))
+            }
+            AdminCommand::Revoke { names, force, device: None } => {
                 let confirmation = format!("Revoked {}.", join_names(&names));
                 (AdminRequest::Revoke { names, allow_unknown: force }, Some(confirmation))
             }
@@ -182,6 +195,7 @@ impl AdminRun<'_> {
                 )
             }
             AdminReply::AuditVerification(result) => format_json(&result),
+            AdminReply::Devices(entries) => format_rows(&entries, self.is_json),
             AdminReply::Nodes(entries) => format_rows(&entries, self.is_json),
             AdminReply::Services(entries) => format_rows(&entries, self.is_json),
             AdminReply::Sessions(entries) => format_rows(&entries, self.is_json),
@@ -197,7 +211,7 @@ impl AdminRun<'_> {
         let path = self.get_credential_path();
         check_creatable(&path)?;
         let mut is_admin_saved = false;
-        let save_admin = || self.issue_credential(name)?.save(&path).map(|()| is_admin_saved = true);
+        let save_admin = || self.issue_credential(name, AdminRole::Owner)?.save(&path).map(|()| is_admin_saved = true);
         let result =
             Controller::create_network_with(controller.clone(), state_directory.clone(), addresses, save_admin).await;
         if result.is_err() && is_admin_saved {
@@ -208,14 +222,33 @@ impl AdminRun<'_> {
         Ok(self.confirm_file(&format!("Created the network. Back up {}.\nAdmin credential", key_path.display()), &path))
     }
 
-    async fn create_recovery_database(&self) -> Result<String, Error> {
+    async fn recover(&self, args: ApprovalArgs) -> Result<String, Error> {
         let AdminContext { controller, state_directory, .. } = self.context;
-        Controller::create_recovery_database(controller.clone(), state_directory.clone()).await?;
-        Ok(if self.is_json {
-            format_json(&json!({ "is_created": true }))
-        } else {
-            "Created an empty database. Start the controller, which recovers the directory from the relays.\n".into()
-        })
+        let creation = match args.dry_run || !state_directory.path().join(key_file::FILE_NAME).exists() {
+            true => Err(Error::NoNetwork(state_directory.path().into())),
+            false => Controller::create_recovery_database(controller.clone(), state_directory.clone()).await,
+        };
+        let database_error = match creation {
+            Ok(()) if self.is_json => return Ok(format_json(&json!({ "is_created": true }))),
+            Ok(()) => return Ok(CREATED_MESSAGE.into()),
+            Err(Error::NetworkExists(_) | Error::NoNetwork(_)) => None,
+            // Only the controller's service may have the database's password.
+            Err(error @ (Error::Database(_) | Error::Io { .. })) => Some(error),
+            Err(error) => return Err(error),
+        };
+        let mut approval = args.to_approval();
+        loop {
+            let reply = match self.send_request(AdminRequest::Recover { approval }).await.map(|it| it.reply) {
+                Ok(AdminReply::Recovery(reply)) => reply,
+                Ok(_) => return Err(Error::UnexpectedReply),
+                Err(error) => return Err(database_error.unwrap_or(error)),
+            };
+            if reply.is_applied || args.dry_run {
+                return Ok(if self.is_json { format_json(&reply) } else { format_recovery(&reply) });
+            }
+            request_confirmation(format_untrusted_changes(&reply))?;
+            approval = Approval::Exactly(reply.changes);
+        }
     }
 
     async fn create_skip_request(&self) -> Result<AdminRequest, Error> {
@@ -269,14 +302,17 @@ impl AdminRun<'_> {
             None => Roster { invitees: args.names.iter().map(create_invitee).collect(), errors: Vec::new() },
         };
         let allow_reissue = args.reissue || args.csv.is_none();
-        let request = InviteRequest { roster, lifetime: *lifetime, allow_reissue, allow_reenrollment: args.re_enroll };
+        let (allow_reenrollment, device) = (args.re_enroll, args.device.clone());
+        let request = InviteRequest { roster, lifetime: *lifetime, allow_reissue, allow_reenrollment, device };
         let response = self.send_request(AdminRequest::Invite(request)).await.map_err(name_file(file))?;
         let AdminReply::Invited(reply) = response.reply else { return Err(Error::UnexpectedReply) };
 
         match (&reply.skipped[..], &args.names[..]) {
             ([], _) => {}
             ([name], [_]) => {
-                let message = format!("{name:?} has enrolled or is revoked; --re-enroll issues a token anyway");
+                let message = format!(
+                    "{name:?} has enrolled or is revoked; --re-enroll issues a token anyway, and --device NAME one for another device"
+                );
                 return Err(refuse_input(None, message).into());
             }
             ([name, ..], _) => eprintln!(
@@ -323,7 +359,7 @@ impl AdminRun<'_> {
             roster.invitees.iter().filter(|it| it.groups.is_empty()).map(|it| &it.name),
         );
         let default_limit = args.approval.yes.then_some((roster.invitees.len() / 20).max(10));
-        let mut request = SyncRequest {
+        let request = SyncRequest {
             roster,
             lifetime: *lifetime,
             allow_reinstatement: args.reinstate,
@@ -334,26 +370,8 @@ impl AdminRun<'_> {
         let mut reply = loop {
             let response =
                 self.send_request(AdminRequest::Sync { request: request.clone(), approval: approval.clone() }).await;
-            if let Err(Error::Request(weir_enrollment::Error::Refused(refusal))) = &response
-                && !matches!(refusal, Refusal::InvalidLines(_))
-                && !args.approval.dry_run
-            {
-                self.fetch_committed_changes().await;
-            }
-            let reply = match response.map_err(name_file(&args.file))?.reply {
-                AdminReply::Synced(reply) => reply,
-                AdminReply::PartlySynced(changes) => {
-                    let revocation_count = changes.iter().filter(|change| change.after.is_none()).count();
-                    request.max_revocations =
-                        request.max_revocations.map(|limit| limit.saturating_sub(revocation_count));
-                    if let Approval::Exactly(approved) = &mut approval {
-                        let names: HashSet<_> = changes.iter().map(|change| &change.name).collect();
-                        approved.retain(|change| change.before.is_none() || !names.contains(&change.name));
-                    }
-                    self.committed_changes.extend(changes);
-                    continue;
-                }
-                _ => return Err(Error::UnexpectedReply),
+            let AdminReply::Synced(reply) = response.map_err(name_file(&args.file))?.reply else {
+                return Err(Error::UnexpectedReply);
             };
             if reply.is_applied || args.approval.dry_run {
                 break reply;
@@ -361,7 +379,6 @@ impl AdminRun<'_> {
             request_confirmation(format_changes(&reply.changes) + &format_staff_totals(&reply.changes))?;
             approval = Approval::Exactly(reply.changes);
         };
-        reply.changes.splice(..0, self.committed_changes.drain(..));
         if reply.is_applied {
             self.committed_changes.clone_from(&reply.changes);
         }
@@ -379,26 +396,6 @@ impl AdminRun<'_> {
         }
         self.has_tokens_in_output = !reply.tokens.is_empty();
         Ok(if self.is_json { format_json(&reply) } else { text })
-    }
-
-    /// Adds the changes that a refused `sync` request has committed. Any dry run of this command returns them.
-    async fn fetch_committed_changes(&mut self) {
-        let wait_for_database = async {
-            loop {
-                let request = AdminRequest::Sync { request: SyncRequest::default(), approval: Approval::DryRun };
-                match self.send_request(request).await.map(|response| response.reply) {
-                    Err(Error::Request(weir_enrollment::Error::Refused(Refusal::Unavailable))) => {
-                        sleep(PROGRESS_QUERY_INTERVAL).await
-                    }
-                    result => return result,
-                }
-            }
-        };
-        match timeout(PROGRESS_QUERY_TIMEOUT, wait_for_database).await {
-            Ok(Ok(AdminReply::PartlySynced(changes))) => self.committed_changes.extend(changes),
-            Ok(_) => {}
-            Err(_) => eprintln!("This command may have made changes, which `weir admin audit` lists."),
-        }
     }
 
     async fn read_staff_list(&self, path: &Path, args: &RosterArgs) -> Result<Roster, Error> {
@@ -432,14 +429,14 @@ impl AdminRun<'_> {
         }
     }
 
-    async fn add_admin(&self, name: Name, path: &Path, is_offline: bool) -> Result<String, Error> {
+    async fn add_admin(&self, name: Name, role: AdminRole, path: &Path, is_offline: bool) -> Result<String, Error> {
         check_creatable(path)?;
         let credential = if is_offline {
-            check_offline_name(self.context, &name).await?;
-            self.issue_credential(name)?
+            check_offline_name(&self.context.controller, &self.context.state_directory, &name).await?;
+            self.issue_credential(name, role)?
         } else {
             let key = SigningKey::generate(&mut rand::rng());
-            let response = self.send_request(AdminRequest::AddAdmin { name, key: key.verifying_key() }).await?;
+            let response = self.send_request(AdminRequest::AddAdmin { name, role, key: key.verifying_key() }).await?;
             let AdminReply::Certificate(certificate) = response.reply else { return Err(Error::UnexpectedReply) };
             AdminCredential {
                 key,
@@ -452,9 +449,9 @@ impl AdminRun<'_> {
         Ok(self.confirm_file("Admin credential", path))
     }
 
-    fn issue_credential(&self, name: Name) -> Result<AdminCredential, Error> {
+    fn issue_credential(&self, name: Name, role: AdminRole) -> Result<AdminCredential, Error> {
         let AdminContext { controller, state_directory, .. } = self.context;
-        AdminCredential::issue_with_lifetime(state_directory, name, controller.admin_credential_lifetime)
+        AdminCredential::issue_with_lifetime(state_directory, name, role, controller.admin_credential_lifetime)
     }
 
     async fn list_audit_entries(&self, name: Option<Name>, limit: u32) -> Result<String, Error> {
@@ -479,6 +476,9 @@ impl AdminRun<'_> {
     /// The request has taken effect, so a failure to renew the credential file does not fail the command.
     async fn send_request(&self, request: AdminRequest) -> Result<AdminResponse, Error> {
         let (response, renewal) = self.exchange_messages(request).await?;
+        if !response.is_replicated {
+            eprintln!("{UNREPLICATED_WARNING}");
+        }
         match renewal {
             Err(error) => eprintln!("The credential file could not be renewed, and will expire: {error}"),
             // The controller counts a certificate as renewed once a request other than `GetStatus` has used it.
@@ -494,17 +494,10 @@ impl AdminRun<'_> {
     async fn exchange_messages(&self, request: AdminRequest) -> Result<(AdminResponse, Result<(), Error>), Error> {
         let path = self.get_credential_path();
         let stored = AdminCredential::load(&path)?;
-        let get_target = |is_failover| {
-            let options = RequestOptions {
-                command_id: Some(self.command_id),
-                preview_digest: self.preview_digest,
-                reported_change_count: Some(self.committed_changes.len() as i64),
-                has_failed_over: self.has_failed_over.fetch_or(is_failover, Ordering::Relaxed) || is_failover,
-            };
-            format!("{ADMIN_PATH}?{}", options.to_query())
-        };
+        let options = RequestOptions { command_id: Some(self.command_id), preview_digest: self.preview_digest };
+        let target = format!("{ADMIN_PATH}?{}", options.to_query());
         let credential = self.select_controllers(stored.clone());
-        let (response, address) = credential.post_request(&self.context.dialer, &get_target, &request).await?;
+        let (response, address) = credential.post_request(&self.context.dialer, &target, &request).await?;
         let controllers = match self.context.admin.controllers.is_empty() {
             true => stored.merge_controllers(&self.context.dialer, &response, &address).await,
             // The listed addresses may be unreachable from here.
@@ -532,7 +525,8 @@ impl AdminRun<'_> {
         }
         let update_file = async {
             if let DatabaseLocation::PostgreSql(_) = config.locate_database()? {
-                let key_file = load_stored_key_file(config, state_directory).await?;
+                let mut key_file = KeyFile::load(state_directory)?;
+                key_file.authority = load_stored_snapshot(config, state_directory, &key_file).await?.authority;
                 if is_current(&key_file.authority) {
                     return key_file.save(state_directory);
                 }

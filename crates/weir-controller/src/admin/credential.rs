@@ -23,6 +23,7 @@ use super::{
     certificate::{AdminCertificate, Validity},
 };
 use crate::{
+    account::AdminRole,
     config::ControllerConfig,
     error::Error,
     key_file::{KeyFile, split_path},
@@ -48,7 +49,12 @@ pub struct AdminCredential {
 impl AdminCredential {
     /// Like [`Self::issue_with_lifetime`], with the default of `controller.admin_credential_lifetime`.
     pub fn issue(state_directory: &StateDirectory, name: Name) -> Result<Self, Error> {
-        Self::issue_with_lifetime(state_directory, name, ControllerConfig::default().admin_credential_lifetime)
+        Self::issue_with_lifetime(
+            state_directory,
+            name,
+            AdminRole::Owner,
+            ControllerConfig::default().admin_credential_lifetime,
+        )
     }
 
     /// Signs a credential with the key in a controller's `state_directory`, without the database. Its first use
@@ -56,12 +62,14 @@ impl AdminCredential {
     pub(super) fn issue_with_lifetime(
         state_directory: &StateDirectory,
         name: Name,
+        role: AdminRole,
         lifetime: Duration,
     ) -> Result<Self, Error> {
         let (authority, key) = (KeyFile::load(state_directory)?.authority, SigningKey::generate(&mut rand::rng()));
         let certificate = AdminCertificate::new(
             &authority,
             name,
+            role,
             create_serial_number(0),
             key.verifying_key(),
             get_unix_seconds(),
@@ -154,22 +162,21 @@ impl AdminCredential {
         dialer: &Dialer,
         request: &AdminRequest,
     ) -> Result<AdminResponse, weir_enrollment::Error> {
-        Ok(self.post_request(dialer, &|_| ADMIN_PATH.into(), request).await?.0)
+        Ok(self.post_request(dialer, ADMIN_PATH, request).await?.0)
     }
 
-    /// `get_target` returns [`ADMIN_PATH`] with an optional query; see [`Client::send_with_failover`].
-    /// Also returns the address that answered.
+    /// `target` is [`ADMIN_PATH`] with an optional query. Also returns the address that answered.
     pub(super) async fn post_request(
         &self,
         dialer: &Dialer,
-        get_target: &(dyn Fn(bool) -> String + Sync),
+        target: &str,
         request: &AdminRequest,
     ) -> Result<(AdminResponse, String), weir_enrollment::Error> {
         let (addresses, authorization) = (self.controllers.clone(), Some(encode_authorization(&self.certificate)));
         let client = Client { dialer, addresses, key: &self.key, pinned_key: self.pinned_key, authorization };
         let (deadline, mut retry_delay) = (Instant::now() + ADMIN_TIMEOUT, MIN_RETRY_DELAY);
         loop {
-            match client.send_with_failover(get_target, request, ADMIN_TIMEOUT, &|| ()).await {
+            match client.send_observed_request(target, request, ADMIN_TIMEOUT, &|| ()).await {
                 Err(weir_enrollment::Error::Refused(Refusal::Superseded)) if Instant::now() < deadline => {}
                 result => return result,
             }

@@ -4,13 +4,16 @@ mod access;
 pub mod api;
 mod arguments;
 mod authentication;
+mod authorization;
 mod certificate;
 mod command;
 mod credential;
+mod execution;
 mod handler;
 mod offline;
 mod output;
 mod output_file;
+mod queries;
 pub mod staff_list;
 
 pub use arguments::{AdminArgs, AdminCommand};

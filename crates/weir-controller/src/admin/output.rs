@@ -1,16 +1,17 @@
 //! Renders replies as tables for people or as JSON for scripts.
 
-use std::time::{Duration, UNIX_EPOCH};
-
 use serde::Serialize;
 use serde_json::json;
-use weir_directory::{Name, UnixSeconds};
+use weir_directory::Name;
 
 use super::api::{
-    AuditEntry, Change, IdentitySummary, IssuedToken, Loss, NetworkStatus, NodeEntry, Problems, ServiceEntry,
-    SessionEntry, TopologyEntry,
+    AuditEntry, Change, DeviceSummary, IdentitySummary, IssuedToken, Loss, NetworkStatus, NodeEntry, Problems,
+    RecoveryReply, ServiceEntry, SessionEntry, TopologyEntry,
 };
-use crate::{fleet::format_variant, identities::join_names};
+use crate::{
+    fleet::format_variant,
+    identities::{format_time, join_names},
+};
 
 const MAX_LISTED_NAMES: usize = 10;
 
@@ -37,10 +38,6 @@ pub(super) fn format_rows<T: TableRow>(rows: &[T], is_json: bool) -> String {
         padded.collect::<String>().trim_end().to_owned() + "\n"
     };
     lines.iter().map(format_line).collect()
-}
-
-pub(super) fn format_time(time: UnixSeconds) -> String {
-    humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(time)).to_string()
 }
 
 pub(super) fn format_status(status: &NetworkStatus, problems: &Problems, is_json: bool) -> String {
@@ -109,6 +106,37 @@ pub(super) fn format_losses(losses: &[Loss]) -> String {
     heading.to_owned() + &lines.collect::<String>()
 }
 
+pub(super) fn format_untrusted_changes(reply: &RecoveryReply) -> String {
+    format!(
+        "These nodes hold changes that a retired key has signed: {}. A thief of that key could have forged them; to \
+         refuse them, revoke the nodes. Accepting them does this:\n{}",
+        abbreviate_names(reply.untrusted_sources.iter()),
+        format_changes(&reply.changes)
+    )
+}
+
+pub(super) fn format_recovery(reply: &RecoveryReply) -> String {
+    let mut text = match &reply.report {
+        None => "The database has needed no recovery.\n".into(),
+        Some(report) => {
+            let restored = report.restored.iter().map(|line| format!("restored      {line}\n"));
+            let lost = report.not_restored.iter().map(|line| format!("not restored  {line}\n"));
+            let summary =
+                if report.not_restored.is_empty() { "Everything that the relays hold is restored.\n" } else { "" };
+            format!(
+                "Recovery of {}:\n{}{summary}",
+                format_time(report.recorded_at),
+                restored.chain(lost).collect::<String>()
+            )
+        }
+    };
+    if !reply.untrusted_sources.is_empty() {
+        text += &format_untrusted_changes(reply);
+        text += &format_change_count(reply.changes.len(), !reply.is_applied);
+    }
+    text
+}
+
 pub(super) fn format_change_count(count: usize, is_dry_run: bool) -> String {
     match (count, is_dry_run) {
         (0, _) => "No changes.\n".into(),
@@ -121,13 +149,35 @@ impl TableRow for IdentitySummary {
     const HEADER: &[&str] = &["NAME", "KIND", "STATE", "EXPIRES", "KEY", "GROUPS"];
 
     fn format_cells(&self) -> Vec<String> {
+        let format_group = |group: &Name| match self.grants.iter().find(|grant| grant.group == *group) {
+            Some(grant) => format!("{group}(until {})", format_time(grant.expires_at)),
+            None => group.to_string(),
+        };
         vec![
             self.name.to_string(),
             self.kind.as_str().into(),
             format_variant(self.state),
             format_optional(self.expires_at.map(format_time)),
             format_optional(self.key_index),
-            join_names(&self.groups),
+            self.role.map_or_else(
+                || self.groups.iter().map(format_group).collect::<Vec<_>>().join(" "),
+                |role| format!("({})", format_variant(role)),
+            ),
+        ]
+    }
+}
+
+impl TableRow for DeviceSummary {
+    const HEADER: &[&str] = &["NAME", "DEVICE", "STATE", "VERSION", "LAST CONTACT", "EXPIRES"];
+
+    fn format_cells(&self) -> Vec<String> {
+        vec![
+            self.name.to_string(),
+            self.device.to_string(),
+            format_variant(self.state),
+            format_optional(self.version.as_ref()),
+            format_optional(self.last_contact_at.map(format_time)),
+            format_optional(self.expires_at.map(format_time)),
         ]
     }
 }

@@ -48,12 +48,12 @@ impl Tunnel {
         Ok(Self { connect_options, options, tasks })
     }
 
-    /// Keeps the connect options of `pools` current.
-    pub fn update_pools(&mut self, pools: [AnyPool; 3]) {
+    /// Keeps the connect options of `pool` current.
+    pub fn update_pool(&mut self, pool: AnyPool) {
         let mut options = self.options.clone();
         self.tasks.spawn(async move {
             while options.changed().await.is_ok() {
-                pools.iter().for_each(|pool| pool.set_connect_options(options.borrow().clone()));
+                pool.set_connect_options(options.borrow().clone());
             }
         });
     }

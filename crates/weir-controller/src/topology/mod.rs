@@ -9,17 +9,17 @@ use humantime::format_duration;
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 use weir_directory::{Connector, Contents, GroupId, Name, Relay, Service, Table, format_port_ranges};
+use weir_enrollment::api::Refusal;
 
 pub use file::RoamingTimeout;
 pub(crate) use file::{Topology, check_addresses};
 
 use crate::{
+    account::{Account, Kind, UNKNOWN_GROUPS},
     controller::{Controller, LOCAL_ACTOR},
-    edit_versions::Field,
     error::Error,
-    identities::{GroupNames, find_active_kind, join_names},
-    records::{ADMIN_GROUPS, Kind, UNKNOWN_GROUPS, delete_record, load_records},
-    transaction::Transaction,
+    identities::{GroupNames, join_names},
+    transaction::{Transaction, WriteMode},
 };
 
 /// One entry that an applied topology adds, changes or removes.
@@ -45,144 +45,84 @@ impl Controller {
     /// Applies the text of a topology file, all or nothing.
     pub async fn apply_topology(&self, text: &str) -> Result<Vec<Change>, Error> {
         let topology = Topology::parse(text)?;
-        let mut transaction = self.begin_transaction(LOCAL_ACTOR).await?;
-        let changes = transaction.apply_topology(&topology).await?;
-        transaction.commit().await?;
-        Ok(changes)
-    }
-}
-
-impl Controller {
-    /// Counts each group's members, if `topology` removes a group. It reads all rows, so it must not hold the write lock.
-    pub(crate) async fn count_lost_members(&self, topology: &Topology<'_>) -> Result<BTreeMap<Name, usize>, Error> {
-        let mut member_counts = BTreeMap::new();
-        if !find_removed_groups(&self.get_snapshot().contents, topology).is_empty() {
-            for group in self.list_identities().await?.into_iter().flat_map(|identity| identity.groups) {
-                *member_counts.entry(group).or_default() += 1;
-            }
-        }
-        Ok(member_counts)
+        let apply = |transaction: &mut Transaction<'_>| Ok(transaction.apply_topology(&topology)?);
+        Ok(self.write(LOCAL_ACTOR, WriteMode::Command, apply).await?.0)
     }
 }
 
 impl Transaction<'_> {
-    pub async fn apply_topology(&mut self, topology: &Topology<'_>) -> Result<Vec<Change>, Error> {
-        let base = self.base.clone();
-        let previous = &base.contents;
-        self.check_node_names(topology).await?;
-        self.revoke(&find_removed_nodes(previous, topology), false).await?;
-        // Any rows of an added node are revoked, and would make its invitation need `--re-enroll`.
+    pub fn apply_topology(&mut self, topology: &Topology<'_>) -> Result<Vec<Change>, Refusal> {
+        let previous = self.base.contents();
+        self.check_node_names(topology)?;
+        find_removed_nodes(previous, topology).iter().try_for_each(|name| self.revoke(name, false))?;
+        // Any account of an added node is revoked, and would make its invitation need `--re-enroll`.
         for name in topology.nodes.keys().filter(|name| Kind::find_in_topology(previous, name.as_str()).is_none()) {
-            delete_record(self.connection(), name).await?;
+            self.accounts.remove(name);
         }
-
         let mut groups = BTreeMap::new();
         for name in topology.groups.keys() {
-            let id = match previous.groups.get(name.as_str()) {
-                Some(id) => *id,
-                None => {
-                    self.record_edit(Field::GroupCreation(name));
-                    self.allocate_group_id().await?
-                }
-            };
+            let id = previous.groups.get(name.as_str()).copied().unwrap_or_else(|| self.allocate_group_id(&groups));
             groups.insert(name.clone(), id);
         }
-        replace_contents(self.contents_mut(), topology, groups);
-        self.record_topology_edits(previous, topology);
+        replace_contents(&mut self.contents, topology, groups);
+        self.marks.topology_version = self.entry.version;
 
-        let mut changes = compare_contents(previous, self.contents());
+        let mut changes = compare_contents(previous, &self.contents);
         if let Some(controllers) = topology.controllers.as_ref().filter(|list| **list != self.authority.controllers) {
             let before = std::mem::replace(&mut self.authority.controllers, controllers.clone());
             changes.extend(create_change("controllers", "", Some(before.join(" ")), Some(controllers.join(" "))));
-            self.require_signature();
         }
         for Change { action, kind, name, before, after } in &changes {
-            self.record_audit(
-                &format!("{action}-{kind}"),
-                name,
-                after.as_ref().or(before.as_ref()).cloned().unwrap_or_default(),
-            );
+            let detail = after.as_ref().or(before.as_ref()).cloned().unwrap_or_default();
+            self.record_audit(&format!("{action}-{kind}"), name, detail);
         }
         Ok(changes)
     }
 
-    /// The file also sets the fields that it leaves as they are.
-    fn record_topology_edits(&mut self, previous: &Contents, topology: &Topology<'_>) {
-        self.record_edit(Field::Topology);
-        if topology.controllers.is_some() {
-            self.record_edit(Field::Controllers);
+    /// Describes what applying `topology` would destroy.
+    pub fn find_losses(&self, topology: &Topology<'_>) -> Vec<Loss> {
+        let (removed_groups, mut member_counts) = (find_removed_groups(&self.contents, topology), BTreeMap::new());
+        for account in self.accounts.values().take_while(|_| !removed_groups.is_empty()).filter(|it| !it.is_revoked) {
+            account.get_effective_groups().into_iter().for_each(|id| *member_counts.entry(id).or_insert(0) += 1);
         }
-        for name in previous.groups.iter().map(|(name, _)| name).chain(topology.groups.keys()) {
-            self.record_edit(Field::Group(name));
-            if !topology.groups.contains_key(name) {
-                self.record_edit(Field::GroupId(name));
-            }
-        }
-        for name in previous.relays.iter().map(|(name, _)| name).chain(topology.relays.keys()) {
-            self.record_edit(Field::Relay(name));
-        }
-        for name in previous.connectors.iter().map(|(name, _)| name).chain(topology.connectors.keys()) {
-            self.record_edit(Field::Connector(name));
-        }
+        let describe_group = |name: &Name| {
+            let member_count = self.contents.groups.get(name.as_str()).and_then(|id| member_counts.get(id));
+            let description = format!("memberships deleted: {}", member_count.unwrap_or(&0));
+            Loss { kind: "group".into(), name: name.clone(), description }
+        };
+        let describe_node = |name: Name| {
+            let kind = self.get_account(&name)?.get_active_kind()?.as_str().into();
+            Some(Loss { kind, name, description: "revoked, and needs a new token to return".into() })
+        };
+        let nodes = find_removed_nodes(&self.contents, topology).into_iter().filter_map(describe_node);
+        removed_groups.into_iter().map(describe_group).chain(nodes).collect()
     }
 
-    /// Describes what applying `topology` would destroy. `member_counts` is from [`Controller::count_lost_members`].
-    pub async fn find_losses(
-        &mut self,
-        topology: &Topology<'_>,
-        member_counts: &BTreeMap<Name, usize>,
-    ) -> Result<Vec<Loss>, Error> {
-        let base = self.base.clone();
-        let (contents, mut losses) = (&base.contents, Vec::new());
-        let nodes = find_removed_nodes(contents, topology);
-        let records = load_records(self.connection(), Some(&nodes)).await?;
-        // A group with no known member counts too, because a restored database may have forgotten its members.
-        for name in find_removed_groups(contents, topology) {
-            let description = format!("memberships deleted: {}", member_counts.get(name).unwrap_or(&0));
-            losses.push(Loss { kind: "group".into(), name: name.clone(), description });
-        }
-        for name in nodes {
-            let enrolled_kind = base.directory.get_node(name.as_str()).map(|(role, _)| Kind::from(role));
-            if let Some(kind) = enrolled_kind.or_else(|| records.get(&name)?.get_active_kind(contents)) {
-                let description = "revoked, and needs a new token to return".into();
-                losses.push(Loss { kind: kind.as_str().into(), name, description });
-            }
-        }
-        Ok(losses)
-    }
-
-    async fn check_node_names(&mut self, topology: &Topology<'_>) -> Result<(), Error> {
-        let names: Vec<_> = topology.nodes.keys().cloned().collect();
-        let records = load_records(self.connection(), Some(&names)).await?;
+    fn check_node_names(&self, topology: &Topology<'_>) -> Result<(), Refusal> {
         for (name, offset) in &topology.nodes {
             let kind = if topology.relays.contains_key(name) { Kind::Relay } else { Kind::Connector };
-            let current_kind = Kind::find_in_topology(self.contents(), name.as_str()).or(find_active_kind(
-                self.contents(),
-                name,
-                records.get(name),
-            ));
+            let active_kind = self.get_account(name).and_then(Account::get_active_kind);
+            let current_kind = Kind::find_in_topology(&self.contents, name.as_str()).or(active_kind);
             if let Some(other) = current_kind.filter(|current| *current != kind) {
                 let message = format!("{name:?} is already the name of {}", other.get_noun_phrase());
-                return Err(topology.refuse_at(*offset, message).into());
+                return Err(topology.refuse_at(*offset, message));
             }
         }
         Ok(())
     }
 
-    /// Ids are random, because a counter would repeat the ids that a restored database has forgotten.
-    pub async fn allocate_group_id(&mut self) -> Result<GroupId, Error> {
+    /// Ids are random, because a counter would repeat the ids that a restored database has forgotten. `allocated` has
+    /// those of this write.
+    fn allocate_group_id(&self, allocated: &BTreeMap<Name, GroupId>) -> GroupId {
         loop {
             let id = GroupId(rand::rng().random());
-            if !UNKNOWN_GROUPS.contains(&id) && !ADMIN_GROUPS.contains(&id) && self.reserve_group_id(id).await? {
-                return Ok(id);
+            if !UNKNOWN_GROUPS.contains(&id)
+                && !self.base.group_ids.contains(&id)
+                && allocated.values().all(|it| *it != id)
+            {
+                return id;
             }
         }
-    }
-
-    /// Returns false if the database has seen `id` before.
-    pub async fn reserve_group_id(&mut self, id: GroupId) -> Result<bool, Error> {
-        let query = sqlx::query("INSERT INTO used_group_ids VALUES ($1) ON CONFLICT DO NOTHING").bind(i64::from(id.0));
-        Ok(query.execute(self.connection()).await?.rows_affected() == 1)
     }
 }
 
@@ -221,7 +161,7 @@ fn map_values<T, U>(map: &BTreeMap<Name, T>, map_value: impl Fn(&str, &T) -> U) 
     map.iter().map(|(name, value)| (name.clone(), map_value(name.as_str(), value))).collect()
 }
 
-fn compare_contents(before: &Contents, after: &Contents) -> Vec<Change> {
+pub(crate) fn compare_contents(before: &Contents, after: &Contents) -> Vec<Change> {
     let mut before = describe_contents(before);
     let mut changes = Vec::new();
     for (key, description) in describe_contents(after) {

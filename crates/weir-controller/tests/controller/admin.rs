@@ -5,7 +5,7 @@ use weir_controller::admin::{
     AdminCredential,
     api::{AdminReply, AdminRequest, Approval, Loss},
 };
-use weir_directory::{AdmissionError, Authority, SigningKey};
+use weir_directory::AdmissionError;
 
 use crate::support::*;
 
@@ -244,13 +244,15 @@ async fn offline_admin_gets_no_name_that_the_controller_would_refuse() {
 async fn offline_admin_needs_no_database() {
     let mut network = Network::start().await;
     let (database_path, copy_path) =
-        (network.get_path("replica-0/controller.db"), network.get_path("replica-0/published-directory"));
-    let has_relay = async || fs::read(&copy_path).is_ok_and(|bytes| bytes.windows(7).any(|it| it == b"relay-0"));
-    wait_until("the replica saves the topology", has_relay).await;
+        (network.get_path("replica-0/controller.db"), network.get_path("replica-0/control-log"));
+    network.invite("bo").await;
+    network.wait_for_own_copy().await;
     network.stop_replica(0).await;
     fs::remove_file(&database_path).unwrap();
     let error = network.run_admin("add-admin relay-0 --offline --output @new").await.unwrap_err();
     assert!(error.contains("name of a relay"), "{error}");
+    let error = network.run_admin("add-admin bo --offline --output @new").await.unwrap_err();
+    assert!(error.contains("name of a technician"), "{error}");
     fs::remove_file(copy_path).unwrap();
     network.run_admin("add-admin grace --offline --output @new").await.unwrap();
     assert!(!database_path.exists());
@@ -267,19 +269,21 @@ async fn admin_credential_is_renewed_by_use_and_expires_without_it() {
     assert_eq!(network.get_state("admin").await, "enrolled");
 }
 
-async fn start_with_admin_lifetime(network: &mut Network, seconds: u64) {
+async fn start_with_admin_lifetime(network: &mut Network, relay: &mut Node, seconds: u64) {
     network.config.admin_credential_lifetime = Duration::from_secs(seconds);
     network.start_replica(0).await;
+    relay.synchronize_directory().await;
 }
 
 #[tokio::test]
 async fn changed_lifetime_applies_from_the_next_use_and_readmits_no_copy() {
     let mut network = Network::start().await;
+    let mut relay = network.add_node("relay-0").await;
     let [mut grace, mut copy] = [(); 2].map(|()| network.create_admin_context());
     (grace.admin.credential, copy.admin.credential) = (Some(network.get_path("grace")), Some(network.get_path("copy")));
     network.run_admin("add-admin grace --output @grace").await.unwrap();
     network.stop_replica(0).await;
-    start_with_admin_lifetime(&mut network, 4).await;
+    start_with_admin_lifetime(&mut network, &mut relay, 4).await;
     network.run_admin_as(&grace, "nodes").await.unwrap();
     fs::copy(network.get_path("grace"), network.get_path("copy")).unwrap();
     let expires_at = weir_enrollment::get_unix_seconds() + 4;
@@ -291,88 +295,11 @@ async fn changed_lifetime_applies_from_the_next_use_and_readmits_no_copy() {
     wait_until("the copy expires", renew_original).await;
 
     network.stop_replica(0).await;
-    start_with_admin_lifetime(&mut network, 3600).await;
+    start_with_admin_lifetime(&mut network, &mut relay, 3600).await;
     network.run_admin_as(&grace, "nodes").await.unwrap();
     assert!(network.run_admin_as(&copy, "nodes").await.unwrap_err().contains("has expired"));
     let admins = network.run_admin("list admins --json").await.unwrap().parse::<serde_json::Value>().unwrap();
     assert!(admins[1]["expires_at"].as_u64().unwrap() >= expires_at + 3600, "{admins}");
-}
-
-/// Runs a command with a file as earlier releases stored it. That of version 0.1.0 has no `issued_at`.
-async fn use_old_credential(
-    network: &Network,
-    key: &SigningKey,
-    name: &str,
-    issued_at: Option<u64>,
-) -> Result<String, String> {
-    let (_, authority): ([u8; 32], Authority) =
-        network.get_state_directory("replica-0").load_file("network-key").unwrap().unwrap();
-    let (signer, directory) = (authority.signing_key(), network.get_state_directory(""));
-    let (subject, pinned_key) = ((name, 1u64, key.verifying_key()), signer.verifying_key());
-    match issued_at {
-        None => {
-            let certificate = (subject, 0u32, signer.sign("weir/1 admin", &subject));
-            directory.save_file("old", &(key, certificate, pinned_key, &authority.controllers)).unwrap();
-        }
-        Some(time) => {
-            let certificate = (subject, 0u32, signer.sign("weir/2 admin", &(subject, time)), issued_at);
-            directory.save_file("old", &(key, certificate, pinned_key, &authority.controllers)).unwrap();
-        }
-    }
-    let mut context = network.create_admin_context();
-    context.admin.credential = Some(network.get_path("old"));
-    network.run_admin_as(&context, "nodes").await
-}
-
-#[tokio::test]
-async fn expiry_of_an_earlier_release_is_fixed_at_the_upgrade() {
-    let (mut network, key) = (Network::start().await, SigningKey::generate(&mut rand::rng()));
-    let now = weir_enrollment::get_unix_seconds();
-    let is_expired = |result: Result<String, String>| result.is_err_and(|error| error.contains("has expired"));
-    assert!(is_expired(use_old_credential(&network, &key, "undated", None).await), "a new database accepts it");
-    use_old_credential(&network, &key, "idle", Some(now - 600)).await.unwrap();
-    network.stop_replica(0).await;
-    // The previous schema, with the row that a lifetime of 300 s has left.
-    let statements = "UPDATE enrollments SET expires_at = unixepoch() - 300 WHERE name = 'idle'; \
-                      ALTER TABLE network DROP COLUMN upgrade_admin_lifetime; \
-                      ALTER TABLE enrollments DROP COLUMN upgrade_expires_at; \
-                      DELETE FROM _sqlx_migrations WHERE version = 12";
-    execute_sqlite(&network.get_path("replica-0/controller.db"), statements).await;
-    for lifetime in [1000, 1_000_000] {
-        start_with_admin_lifetime(&mut network, lifetime).await;
-        use_old_credential(&network, &key, "undated", None).await.unwrap();
-        use_old_credential(&network, &key, "recent", Some(now - 600)).await.unwrap();
-        assert!(is_expired(use_old_credential(&network, &key, "recent", Some(now - 1000)).await));
-        assert!(is_expired(use_old_credential(&network, &key, "idle", Some(now - 600)).await));
-        network.stop_replica(0).await;
-    }
-}
-
-#[tokio::test]
-async fn admin_whose_renewal_a_restoration_lost_has_not_expired() {
-    let mut network = Network::start().await;
-    let mut relay = network.add_node("relay-0").await;
-    network.run_admin("backup @backup.db").await.unwrap();
-    execute_sqlite(
-        &network.get_path("backup.db"),
-        "UPDATE enrollments SET expires_at = unixepoch() WHERE name = 'admin'",
-    )
-    .await;
-    crate::merge::restore_and_fork(&mut network, &mut relay, Some("backup.db")).await;
-    network.run_admin("nodes").await.unwrap();
-    assert_eq!(network.get_state("admin").await, "enrolled");
-}
-
-#[tokio::test]
-async fn admin_whose_renewal_was_lost_is_accepted_a_credential_lifetime_after_the_restoration() {
-    let lifetime = std::time::Duration::from_secs(10);
-    let network = Network::start_with(1, |config| config.credential_lifetime = lifetime).await;
-    let path = network.get_path("replica-0/controller.db");
-    execute_sqlite(&path, "UPDATE enrollments SET expires_at = unixepoch() WHERE name = 'admin'").await;
-    execute_sqlite(&path, "UPDATE network SET restored_at = unixepoch()").await;
-    tokio::time::sleep(lifetime + std::time::Duration::from_secs(1)).await;
-    network.run_admin("nodes").await.unwrap();
-    assert_eq!(network.get_state("admin").await, "enrolled");
 }
 
 #[tokio::test]
@@ -399,36 +326,11 @@ async fn audit_verification_finds_altered_and_removed_entries() {
     assert_eq!(network.query_admin("audit --verify").await["verified_count"], entry_count);
 
     let url = format!("sqlite://{}", network.get_path("replica-0/controller.db").display());
-    let edits = "UPDATE audit_log SET actor = 'ada' WHERE sequence = 2; UPDATE audit_log SET tag = 0 WHERE sequence = 3; \
+    let edits = "UPDATE audit_log SET actor = 'ada' WHERE sequence = 2; UPDATE audit_log SET recorded_at = 0 WHERE sequence = 3; \
                  DELETE FROM audit_log WHERE sequence = 5";
     sqlx::raw_sql(edits).execute(&sqlx::SqlitePool::connect(&url).await.unwrap()).await.unwrap();
     let error = network.run_admin("audit --verify").await.unwrap_err();
     assert!(error.ends_with("entries removed: 1; sequence numbers altered: [2, 3]"), "{error}");
-}
-
-#[tokio::test]
-async fn retirement_by_version_0_1_0_does_not_end_its_admin_credentials() {
-    let network = Network::start().await;
-    let (_, authority): ([u8; 32], Authority) =
-        network.get_state_directory("replica-0").load_file("network-key").unwrap().unwrap();
-    let (key, signer) = (SigningKey::generate(&mut rand::rng()), authority.signing_key());
-    let subject = ("grace", 1u64, key.verifying_key());
-    let certificate = (subject, 0u32, signer.sign("weir/1 admin", &subject));
-    let mut context = network.create_admin_context();
-    context.admin.credential = Some(network.get_path("grace"));
-    let use_old_file = async || {
-        let credential = (&key, certificate, signer.verifying_key(), &authority.controllers);
-        network.get_state_directory("").save_file("grace", &credential).unwrap();
-        network.run_admin_as(&context, "list").await
-    };
-    execute_sqlite(&network.get_path("replica-0/controller.db"), "UPDATE network SET upgraded_at = unixepoch()").await;
-    use_old_file().await.unwrap();
-    network.run_admin("rotate-key").await.unwrap();
-    network.run_admin("retire-keys --force").await.unwrap();
-    execute_sqlite(&network.get_path("replica-0/controller.db"), "UPDATE audit_log SET tag = 0").await;
-    use_old_file().await.unwrap();
-    network.run_admin_as(&context, "retire-keys --force").await.unwrap();
-    assert!(use_old_file().await.unwrap_err().contains("retired key"));
 }
 
 #[tokio::test]

@@ -5,13 +5,13 @@ use std::fs;
 use weir_directory::{AdmissionError, Scope, encode};
 
 use crate::{
-    audit::edit_database,
     merge::{copy_disk, restore_and_fork, restore_and_recover},
     support::*,
 };
 
 fn contains_name(relay: &Node, name: &str) -> bool {
-    String::from_utf8_lossy(&encode(&relay.directory.create_update(0, Scope::Full))).contains(name)
+    let log = fs::read(relay.state_directory.path().join("control-log")).unwrap();
+    String::from_utf8_lossy(&[encode(&relay.directory.create_update(0, Scope::Full)), log].concat()).contains(name)
 }
 
 #[tokio::test]
@@ -63,12 +63,10 @@ async fn merge_revokes_the_earlier_of_two_first_enrollments() {
 async fn key_and_database_do_not_give_a_delivered_token() {
     let network = Network::start().await;
     fs::write(network.get_path("staff.csv"), "name,groups\nada,field\n").unwrap();
-    let token = network.invite("--csv @staff.csv").await;
-    // A thief runs a controller of their own, and has it repeat the delivery.
-    edit_database(
-        &network,
-        "INSERT INTO unfinished_requests SELECT request_id FROM invitations; DELETE FROM delivery_leases",
-    )
-    .await;
-    assert_ne!(network.invite("--csv @staff.csv").await, token);
+    network.invite("--csv @staff.csv").await;
+    let pool =
+        sqlx::SqlitePool::connect(&format!("sqlite://{}", network.get_path("replica-0/controller.db").display())).await;
+    let seed_count: i64 =
+        sqlx::query_scalar("SELECT COUNT(*) FROM delivery_seeds").fetch_one(&pool.unwrap()).await.unwrap();
+    assert_eq!(seed_count, 0);
 }

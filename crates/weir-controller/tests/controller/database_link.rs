@@ -21,8 +21,8 @@ use weir_enrollment::poll_directory;
 
 use crate::support::{postgresql::PostgreSql, *};
 
-/// The link delays the first statement that holds this name.
-const SLOW_NAME: &str = "slow-name";
+/// The link delays the first statement that holds this text.
+const SLOW_STATEMENT: &str = "INSERT INTO log_blocks";
 
 struct Replicas {
     network: Network,
@@ -47,7 +47,7 @@ impl Replicas {
                 tasks.spawn(async move {
                     let mut buffer = [0; 8192];
                     while let Ok(length @ 1..) = near_reader.read(&mut buffer).await {
-                        let is_slow = String::from_utf8_lossy(&buffer[..length]).contains(SLOW_NAME);
+                        let is_slow = String::from_utf8_lossy(&buffer[..length]).contains(SLOW_STATEMENT);
                         let delay_start = signal.lock().unwrap().take_if(|_| is_slow);
                         if let Some(delay_start) = delay_start {
                             delay_start.notify_one();
@@ -76,13 +76,13 @@ impl Replicas {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn other_commands_do_not_abort_a_slow_write() {
-    let (replicas, command_line) = (Replicas::start().await, format!("revoke --force {SLOW_NAME}"));
+    let (replicas, command_line) = (Replicas::start().await, "revoke --force ada");
     let run_others = async {
         replicas.delay_start.notified().await;
         let commands = [(0, "nodes"), (1, "nodes"), (1, "revoke --force bo")];
         join_all(commands.map(|(index, command_line)| replicas.run_admin_on(index, command_line))).await
     };
-    let (result, others) = tokio::join!(replicas.run_admin_on(0, &command_line), run_others);
+    let (result, others) = tokio::join!(replicas.run_admin_on(0, command_line), run_others);
     assert!(result.is_ok() && others.iter().all(Result::is_ok), "{result:?}, {others:?}");
 }
 
@@ -103,7 +103,7 @@ async fn renewal_does_not_wait_for_a_connect_timeout_of_each_earlier_request() {
     replicas.proxy.abort();
     relay.identity.controllers.truncate(1);
     let dialer = create_dialer();
-    let polls = join_all((0..12).map(|_| poll_directory(&dialer, &relay.identity, None, Duration::ZERO)));
+    let polls = join_all((0..12).map(|_| poll_directory(&dialer, &relay.identity, None, None, Duration::ZERO)));
     let renew = async {
         sleep(Duration::from_millis(500)).await;
         // One timeout of the pool takes 5 s. Twelve would last until the request's own, after 25 s.
@@ -131,7 +131,7 @@ async fn replica_starts_beside_one_that_froze_in_its_migration() {
     let mut migrator = PgConnection::connect(&database.get_url()).await.unwrap();
     sqlx::raw_sql("SET application_name = 'weir-controller'").execute(&mut migrator).await.unwrap();
     migrator.lock().await.unwrap();
-    timeout(Duration::from_secs(60), network.start_replica(0)).await.unwrap();
+    timeout(Duration::from_secs(60), network.start_without_relays()).await.unwrap();
     network.run_admin("revoke --force ada").await.unwrap();
 }
 

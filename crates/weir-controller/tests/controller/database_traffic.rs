@@ -12,12 +12,8 @@ use tokio::{
     task::JoinSet,
     time::{Instant, sleep, sleep_until},
 };
-use weir_directory::AdmissionError;
 
-use crate::{
-    staff::sync_rows,
-    support::{postgresql::PostgreSql, *},
-};
+use crate::support::{postgresql::PostgreSql, *};
 
 const BYTES_PER_SECOND: usize = 3_000_000 / 8;
 /// The promise of docs/promises.md.
@@ -27,7 +23,6 @@ const REVOCATION_DEADLINE: Duration = Duration::from_secs(5);
 #[derive(Default)]
 struct Traffic {
     total_size: usize,
-    max_transaction_size: usize,
     /// When the link has carried what it has accepted. It is `None` while the rate is unlimited.
     idle_at: Option<Instant>,
 }
@@ -70,23 +65,19 @@ async fn forward_connection(
 ) -> std::io::Result<()> {
     near.set_nodelay(true)?;
     far.set_nodelay(true)?;
-    let (mut request, mut reply, mut transaction_size) = ([0; 8192], [0; 8192], None);
+    let (mut request, mut reply) = ([0; 8192], [0; 8192]);
     loop {
         let (bytes, writer) = tokio::select! {
             length = near.read(&mut request) => (&request[..length?], &mut far),
             length = far.read(&mut reply) => (&reply[..length?], &mut near),
         };
-        transaction_size = match bytes {
-            [] => return Ok(()),
-            _ if bytes.ends_with(b"BEGIN\0") => Some(0),
-            _ if bytes.ends_with(b"COMMIT\0") || bytes.ends_with(b"ROLLBACK\0") => None,
-            _ => transaction_size.map(|size| size + bytes.len()),
-        };
+        if bytes.is_empty() {
+            return Ok(());
+        }
         let delay = Duration::from_secs_f64(bytes.len() as f64 / BYTES_PER_SECOND as f64);
         let arrival = {
             let mut traffic = traffic.lock().unwrap();
             traffic.total_size += bytes.len();
-            traffic.max_transaction_size = traffic.max_transaction_size.max(transaction_size.unwrap_or(0));
             traffic.idle_at = traffic.idle_at.map(|time| time.max(Instant::now()) + delay);
             traffic.idle_at
         };
@@ -107,7 +98,7 @@ async fn revoke_beside_enrollments(database: &MeteredDatabase, start_fault: impl
     let mut contexts = [network.create_admin_context(), network.create_admin_context()];
     for (context, address) in contexts.iter_mut().zip(&network.addresses) {
         context.admin.controllers = vec![address.to_string()];
-        network.run_admin_as(context, "nodes").await.unwrap();
+        network.run_admin_as(context, "audit --limit 1").await.unwrap();
     }
 
     start_fault();
@@ -124,9 +115,10 @@ async fn revoke_beside_enrollments(database: &MeteredDatabase, start_fault: impl
         }
     };
     tokio::join!(enroll_all, revoke_repeatedly);
+    network.run_admin("audit --limit 1").await.unwrap();
 }
 
-/// A deferred trigger delays each commit while it holds the write lock, as a slow `fsync` does.
+/// A deferred trigger delays each commit, as a slow `fsync` does.
 #[tokio::test(flavor = "multi_thread")]
 async fn revocations_behind_a_slow_disk_keep_their_deadline() {
     let database = MeteredDatabase::start().await;
@@ -134,6 +126,8 @@ async fn revocations_behind_a_slow_disk_keep_their_deadline() {
                       IF current_setting('test.is_delayed', true) IS DISTINCT FROM 'yes' THEN \
                       PERFORM set_config('test.is_delayed', 'yes', true), pg_sleep(0.4); END IF; RETURN NULL; END $$; \
                       CREATE CONSTRAINT TRIGGER slow_disk AFTER UPDATE ON network INITIALLY DEFERRED \
+                      FOR EACH ROW EXECUTE FUNCTION delay_commit(); \
+                      CREATE CONSTRAINT TRIGGER slow_disk AFTER INSERT ON log_blocks INITIALLY DEFERRED \
                       FOR EACH ROW EXECUTE FUNCTION delay_commit()";
     revoke_beside_enrollments(&database, || _ = database.server.execute_sql(statements)).await;
     let query = "SELECT COUNT(*) FROM audit_log WHERE action = 'revoke' AND subject LIKE 'leaver-%'";
@@ -149,36 +143,4 @@ async fn revocations_beside_enrollments_keep_their_deadline() {
     // In no other order could these writes hold a revocation for its deadline either.
     let total_size = database.traffic.lock().unwrap().total_size;
     assert!(total_size < BYTES_PER_SECOND * REVOCATION_DEADLINE.as_secs() as usize, "{total_size} bytes");
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn no_write_after_a_restoration_holds_the_lock_while_all_rows_cross_the_link() {
-    const NAME_COUNT: usize = 8000;
-    let database = MeteredDatabase::start().await;
-    let mut network = Network::start_with(1, |config| config.database = Some(database.url.clone())).await;
-    let (mut relay, _) = (network.add_node("relay-0").await, network.add_node("ada --group field").await);
-    // Enrollments without a record, as an earlier release left them, and the edits that this release records for each.
-    database.server.execute_sql(&format!(
-        "INSERT INTO enrollments (name, kind, group_ids, generation, public_keys, key_index, expires_at) \
-         SELECT 'person-' || index || '@example.com', kind, group_ids, generation, public_keys, key_index, expires_at \
-         FROM enrollments, generate_series(1, {NAME_COUNT}) AS index WHERE name = 'ada'; \
-         INSERT INTO edit_versions SELECT prefix || name, generation FROM enrollments, \
-         unnest(ARRAY['memberships ', 'enrollment ']) AS prefix ON CONFLICT DO NOTHING"
-    ));
-    database.server.save_dump();
-    let leaver = network.add_node("leaver --group ops").await;
-    relay.synchronize_directory().await;
-    network.stop_replica(0).await;
-    database.server.restore_dump();
-    network.start_replica(0).await;
-    relay.synchronize_directory().await;
-
-    let rows: String = (1..=NAME_COUNT).map(|index| format!("person-{index}@example.com,field\n")).collect();
-    sync_rows(&network, &rows, "--yes").await.unwrap();
-    network.apply_topology(&TOPOLOGY.replace("ops", "it")).await.unwrap();
-    relay.synchronize_directory().await;
-    assert_eq!(relay.admit_node(&leaver), Err(AdmissionError::Revoked));
-    assert!(relay.directory.contents().get_cutoff_generation() > 0);
-    let size = database.traffic.lock().unwrap().max_transaction_size;
-    assert!((1..BYTES_PER_SECOND).contains(&size), "a write of {size} bytes holds the lock for more than 1 s");
 }

@@ -20,7 +20,7 @@ async fn enrolls_every_role_and_applies_policy() {
     relay.synchronize_directory().await;
     let (field, ops) = (network.add_node("Ada --group field").await, network.add_node("bo --group ops").await);
 
-    assert!(relay.directory.version() < field.directory.version(), "admission needs no directory with the enrollment");
+    assert_eq!(relay.directory.version(), field.directory.version(), "an enrollment changes the directory");
     assert_eq!(connector.identity.credential().role, Role::Connector);
     for node in [&relay, &connector, &field, &ops] {
         assert_eq!(relay.admit_node(node), Ok(()));
@@ -48,7 +48,7 @@ async fn token_is_single_use_but_survives_a_lost_reply() {
     network.run_admin("backup @backup.db").await.unwrap();
     let database = fs::read(network.get_path("backup.db")).unwrap();
     let is_stored = |bytes: &[u8]| database.windows(bytes.len()).any(|window| window == bytes);
-    assert!(is_stored(&Token::hash_secret(&secret)) && !is_stored(&secret));
+    assert!(!is_stored(&Token::hash_secret(&secret)) && !is_stored(&secret));
 }
 
 #[tokio::test]
@@ -93,7 +93,7 @@ async fn revocation_and_regrouping_answer_a_waiting_poll() {
     let network = Network::start().await;
     let mut relay = network.add_node("relay-0").await;
     let mut ada = network.add_node("ada --group ops").await;
-    assert!(relay.poll_directory(Duration::ZERO).await.unwrap(), "the enrollment is published");
+    relay.synchronize_directory().await;
     assert!(!relay.poll_directory(Duration::from_millis(50)).await.unwrap());
 
     let (changed, _) =
@@ -125,7 +125,7 @@ async fn refuses_polls_with_a_client_edited_or_borrowed_credential() {
         (borrowed, AdmissionError::KeyMismatch),
     ] {
         assert_eq!(
-            get_refusal(poll_directory(&create_dialer(), &identity, None, Duration::ZERO).await),
+            get_refusal(poll_directory(&create_dialer(), &identity, None, None, Duration::ZERO).await),
             expected.into()
         );
     }
@@ -142,7 +142,7 @@ async fn expired_credential_renews_only_within_the_grace_period() {
 
     network.stop_replica(0).await;
     network.config.renewal_grace_period = Duration::ZERO;
-    network.start_replica(0).await;
+    network.start_without_relays().await;
     sleep(Duration::from_secs(1)).await;
     assert_eq!(network.get_state("ada").await, "expired");
     assert_eq!(get_refusal(ada.renew_identity().await), Refusal::GracePeriodEnded);
@@ -159,7 +159,7 @@ async fn credential_and_directory_renew_by_themselves_after_an_outage() {
     let (sender, mut identities) = watch::channel(Arc::new(ada.identity.clone()));
     tokio::spawn(run_renewal(create_dialer(), ada.state_directory.clone(), sender, Arc::default()));
     sleep(Duration::from_secs(3)).await;
-    network.start_replica(0).await;
+    network.start_without_relays().await;
 
     timeout(Duration::from_secs(30), identities.changed()).await.unwrap().unwrap();
     assert!(identities.borrow().credential().expires_at > ada.identity.credential().expires_at);
@@ -261,11 +261,9 @@ async fn mints_identities_beside_a_running_controller() {
 #[tokio::test]
 async fn used_token_renews_an_expired_credential_only_while_it_is_valid_and_with_an_audit_entry() {
     let network = Network::start_with(1, |config| config.credential_lifetime = Duration::from_secs(1)).await;
-    let tokens = [network.invite("ada").await, network.invite("bo").await];
+    let tokens = [network.invite("ada").await, network.invite("bo --lifetime 4s").await];
     tokio::try_join!(network.enroll(&tokens[0], "ada"), network.enroll(&tokens[1], "bo")).unwrap();
-    let statement = "UPDATE invitations SET expires_at = 2 WHERE name = 'bo'";
-    execute_sqlite(&network.get_path("replica-0/controller.db"), statement).await;
-    sleep(Duration::from_secs(1)).await;
+    sleep(Duration::from_secs(4)).await;
 
     network.enroll(&tokens[0], "ada").await.unwrap();
     assert_eq!(network.query_admin("audit ada --limit 1").await[0]["action"], "renew-expired");
@@ -319,7 +317,7 @@ async fn key_chain_that_exceeds_a_handshake_message_locks_nobody_out() {
             state_directory.load_file("network-key").unwrap().unwrap();
         (0..400).for_each(|_| authority.rotate_key(SigningKey::generate(&mut rand::rng())));
         state_directory.save_file("network-key", &(storage_key, authority)).unwrap();
-        network.start_replica(0).await;
+        network.start_without_relays().await;
         network.run_admin("rotate-key").await.unwrap();
         ada.renew_identity().await.unwrap();
     }
@@ -331,7 +329,7 @@ async fn lowered_directory_lifetime_takes_effect_at_the_start() {
     let mut network = Network::start().await;
     network.stop_replica(0).await;
     network.config.directory_lifetime = Duration::from_secs(3600);
-    network.start_replica(0).await;
+    network.start_without_relays().await;
     wait_until("the directory is signed again", async || {
         let expires_at = network.query_admin("status").await["directory_expires_at"].as_u64().unwrap();
         expires_at <= weir_enrollment::get_unix_seconds() + 3600

@@ -197,7 +197,7 @@ async fn sync_that_fails_over_reports_the_changes_of_its_first_attempt() {
     };
     let reply: Value = serde_json::from_str(&output).unwrap();
     let names: Vec<_> = reply["changes"].as_array().unwrap().iter().map(|change| &change["name"]).collect();
-    assert_eq!(names, ["ada", "user-0", "user-1"]);
+    assert_eq!(names, ["user-0", "user-1", "ada"]);
 }
 
 /// Runs `command_line` with two addresses. The first loses the reply, once the command has committed and `run_meanwhile`
@@ -247,11 +247,11 @@ async fn command_whose_reply_is_lost_does_not_undo_a_later_one() {
     for (first, later, succeeds) in [
         ("set-groups ada ops", "set-groups ada field", true),
         ("revoke ada", "invite ada --re-enroll", true),
-        ("sync @wide.csv --yes", "set-groups ada field", false),
+        ("sync @wide.csv --yes", "set-groups ada field", true),
         ("invite ada --re-enroll", "revoke ada", false),
         // The first attempt of these does not change the name that the later command does.
-        ("sync @joiner.csv --yes", "set-groups ada ops", false),
-        ("sync @joiner.csv --yes", "invite cy --group ops", false),
+        ("sync @joiner.csv --yes", "set-groups ada ops", true),
+        ("sync @joiner.csv --yes", "invite cy --group ops", true),
         ("sync @joiner.csv --yes", "sync @wide.csv --yes", false),
         ("sync @joiner.csv --yes", "revoke --force cy", true),
     ] {

@@ -5,7 +5,6 @@ mod admin;
 mod admin_files;
 mod audit;
 mod confidentiality;
-mod cutoff;
 mod database;
 mod database_link;
 mod database_traffic;

@@ -117,10 +117,10 @@ async fn merge_revives_no_revoked_name_and_no_deleted_membership() {
 }
 
 #[tokio::test]
-async fn sync_after_a_restoration_regroups_revokes_and_invites() {
+async fn sync_after_a_restoration_regroups_and_revokes() {
     for backup in [Some("second.db"), None] {
         let (mut network, mut relay, _) = start_with_backup().await;
-        network.invite("joiner --group field").await;
+        let token = network.invite("joiner --group field").await;
         network.run_admin("backup @second.db").await.unwrap();
         let (bo, leaver) = (network.add_node("bo --group ops").await, network.add_node("leaver --group ops").await);
         restore_and_recover(&mut network, &mut relay, backup).await;
@@ -129,46 +129,19 @@ async fn sync_after_a_restoration_regroups_revokes_and_invites() {
         let tokens = &sync_rows(&network, rows, "--yes").await.unwrap()["tokens"];
         relay.synchronize_directory().await;
         assert_eq!((relay.is_authorized(&bo, "ssh"), relay.admit_node(&leaver)), (false, Err(AdmissionError::Revoked)));
-        assert_eq!((tokens.as_array().unwrap().len(), &tokens[0]["name"]), (1, &json!("joiner")));
+        assert_eq!(*tokens, json!([]));
+        network.enroll(&token, "joiner").await.unwrap();
         assert_eq!(sync_rows(&network, rows, "--yes").await.unwrap()["changes"], json!([]));
     }
 }
 
 #[tokio::test]
-async fn sync_after_a_restoration_revokes_a_leaver_whose_enrollment_no_relay_has() {
-    let (mut network, mut relay, _) = start_with_backup().await;
-    let leaver = network.add_node("leaver --group ops").await;
-    network.restore_disk(Some("backup.db")).await;
-    relay.synchronize_directory().await;
-    sync_rows(&network, "ada,field", "--yes").await.unwrap();
-    relay.synchronize_directory().await;
-    assert_eq!(relay.admit_node(&leaver), Err(AdmissionError::Revoked));
-}
-
-/// No node holds a directory with this enrollment, as with those of earlier releases.
-#[tokio::test]
-async fn unpublished_enrollment_gets_the_groups_of_the_staff_list_and_prevents_a_retirement() {
-    let (mut network, mut relay, mut ada) = start_with_backup().await;
-    relay.synchronize_directory().await;
-    let bo = network.add_node("bo --group ops").await;
-    network.restore_disk(Some("backup.db")).await;
-    relay.synchronize_directory().await;
-    sync_rows(&network, "ada,field\nbo,field\n", "--yes").await.unwrap();
-    relay.synchronize_directory().await;
-    assert!(!relay.is_authorized(&bo, "ssh"));
-
-    network.run_admin("rotate-key").await.unwrap();
-    tokio::try_join!(relay.renew_identity(), ada.renew_identity()).unwrap();
-    assert!(network.run_admin("retire-keys").await.unwrap_err().contains("was restored"));
-}
-
-#[tokio::test]
 async fn re_enrollment_after_a_restoration_regains_no_removed_group() {
-    for (before_backup, after_backup, expected) in [
-        (&[][..], &["set-groups bo field"][..], Some(json!(["field"]))),
-        (&[], &["invite bo --group field"], Some(json!(["field"]))),
-        (&[], &["set-groups bo field", "revoke bo"], None),
-        (&["revoke bo", "invite bo --re-enroll"], &["set-groups bo field"], None),
+    for (before_backup, after_backup) in [
+        (&[][..], &["set-groups bo field"][..]),
+        (&[], &["invite bo --group field"]),
+        (&[], &["set-groups bo field", "revoke bo"]),
+        (&["revoke bo", "invite bo --re-enroll"], &["set-groups bo field"]),
     ] {
         let (mut network, mut relay, _) = start_with_backup().await;
         for command in [&["invite bo --group field,ops"], before_backup, &["backup @second.db"], after_backup].concat()
@@ -176,12 +149,7 @@ async fn re_enrollment_after_a_restoration_regains_no_removed_group() {
             network.run_admin(command).await.unwrap();
         }
         restore_and_recover(&mut network, &mut relay, Some("second.db")).await;
-        match expected {
-            Some(groups) => {
-                assert_eq!(network.query_admin("invite bo --re-enroll").await["tokens"][0]["groups"], groups)
-            }
-            None => assert!(network.run_admin("invite bo --re-enroll").await.unwrap_err().contains("needs --group")),
-        }
+        assert_eq!(network.query_admin("invite bo --re-enroll").await["tokens"][0]["groups"], json!(["field"]));
     }
 }
 
@@ -212,13 +180,27 @@ async fn controller_with_an_old_disk_refuses_a_used_token() {
 }
 
 #[tokio::test]
-async fn merge_revokes_a_name_whose_token_was_used_in_both_branches() {
-    let (mut network, mut relay, token) = start_with_disk_copy().await;
-    network.enroll(&token, "bo").await.unwrap();
-    restore_and_fork(&mut network, &mut relay, Some("disk.db")).await;
+async fn merge_revokes_the_second_use_of_a_token() {
+    let (mut network, mut late_relay, token) = start_with_disk_copy().await;
+    network
+        .apply_topology(&format!(
+            "{TOPOLOGY}[[relay]]\nname = 'relay-2'\nregion = 'eu'\naddresses = ['relay-2.example:443']\n"
+        ))
+        .await
+        .unwrap();
+    let mut majority = [network.add_node("relay-1").await, network.add_node("relay-2").await];
+    network.run_admin("backup @second.db").await.unwrap();
+    let first_laptop = network.enroll(&token, "bo").await.unwrap();
+    late_relay.synchronize_directory().await;
+    network.restore_disk(Some("second.db")).await;
+    futures_util::future::join_all(majority.iter_mut().map(Node::synchronize_directory)).await;
     let second_laptop = network.enroll(&token, "second-laptop").await.unwrap();
-    relay.synchronize_directory().await;
-    assert_eq!(relay.admit_node(&second_laptop), Err(AdmissionError::Revoked));
+    late_relay.synchronize_directory().await;
+    assert_eq!(
+        [&first_laptop, &second_laptop].map(|it| late_relay.admit_node(it)),
+        [Ok(()), Err(AdmissionError::Revoked)]
+    );
+    assert!(network.run_admin("recover").await.unwrap().contains("not restored  a change to bo"));
 }
 
 #[tokio::test]
@@ -242,14 +224,15 @@ async fn invitation_before_a_merge_undoes_no_revocation_or_group_removal() {
         if !enrolls_before_merge {
             relay.synchronize_directory().await;
         }
-        let laptop = network.enroll(&token, "laptop").await.unwrap();
+        let result = network.enroll(&token, "laptop").await;
         relay.synchronize_directory().await;
-        assert!(relay.admit_node(&laptop).is_err() || !relay.is_authorized(&laptop, "tickets"), "{arguments}");
+        assert_eq!(result.is_ok(), enrolls_before_merge);
+        assert!(!result.is_ok_and(|laptop| relay.admit_node(&laptop).is_ok()), "{arguments}");
     }
 }
 
 #[tokio::test]
-async fn name_that_was_reinstated_after_the_backup_gets_the_groups_of_a_later_staff_list() {
+async fn name_that_was_reinstated_after_the_backup_gets_no_group_that_a_later_staff_list_withholds() {
     let (mut network, mut relay, _) = start_with_backup().await;
     network.run_admin("revoke ada").await.unwrap();
     network.run_admin("backup @second.db").await.unwrap();
@@ -257,17 +240,21 @@ async fn name_that_was_reinstated_after_the_backup_gets_the_groups_of_a_later_st
     restore_and_fork(&mut network, &mut relay, Some("second.db")).await;
     sync_rows(&network, "ada,field", "--yes").await.unwrap();
     relay.synchronize_directory().await;
+    assert!(!relay.is_authorized(&ada, "ssh"));
+    assert!(network.run_admin("recover").await.unwrap().contains("not restored  a change to ada"));
+    sync_rows(&network, "ada,field", "--yes").await.unwrap();
+    relay.synchronize_directory().await;
     assert_eq!(["tickets", "ssh"].map(|service| relay.is_authorized(&ada, service)), [true, false]);
 }
 
 #[tokio::test]
-async fn controller_with_an_old_disk_refuses_a_token_that_has_lost_a_group() {
+async fn controller_with_an_old_disk_gives_a_token_no_group_that_it_has_lost() {
     let (mut network, mut relay, _) = start_with_backup().await;
     let token = network.invite("ada --re-enroll --group field,ops").await;
     copy_disk(&mut network, &mut relay).await;
     network.run_admin("set-groups ada field").await.unwrap();
     restore_and_recover(&mut network, &mut relay, Some("disk.db")).await;
-    assert!(network.enroll(&token, "laptop").await.is_err());
+    assert!(!relay.is_authorized(&network.enroll(&token, "laptop").await.unwrap(), "ssh"));
 }
 
 #[tokio::test]
@@ -351,28 +338,6 @@ async fn preview_of_a_group_removal_counts_the_members_that_only_the_directory_h
 }
 
 #[tokio::test]
-async fn retirement_waits_for_a_merge_if_no_listed_node_could_bring_it() {
-    let (mut network, mut relay, ada) = start_with_backup().await;
-    restore_and_fork(&mut network, &mut relay, None).await;
-    network.run_admin("rotate-key").await.unwrap();
-    for has_new_relay in [false, true] {
-        if has_new_relay {
-            network.apply_topology(TOPOLOGY).await.unwrap();
-            network.add_node("relay-1").await;
-        }
-        let error = network.run_admin("retire-keys --force").await.unwrap_err();
-        assert!(error.contains("could never be merged"), "{error}");
-    }
-    relay.synchronize_directory().await;
-    for command in ["retire-keys --force", "revoke ada"] {
-        network.run_admin(command).await.unwrap();
-    }
-    relay.renew_identity().await.unwrap();
-    relay.synchronize_directory().await;
-    assert_eq!(relay.admit_node(&ada), Err(AdmissionError::Revoked));
-}
-
-#[tokio::test]
 async fn record_lets_a_lost_enrollment_renew_after_a_retirement() {
     let (mut network, mut relay, _) = start_with_backup().await;
     let mut bo = network.add_node("bo --group field").await;
@@ -388,7 +353,7 @@ async fn record_lets_a_lost_enrollment_renew_after_a_retirement() {
     let signed_credential = key_file.unwrap().unwrap().1.sign_credential(credential);
     state_directory.save_identity(&Identity { keys, signed_credential, ..bo.identity.clone() }).unwrap();
     let result = weir_enrollment::renew_identity(&create_dialer(), &state_directory).await;
-    assert_eq!(get_refusal(result), AdmissionError::RetiredKey.into());
+    assert_eq!(get_refusal(result), AdmissionError::Revoked.into());
 
     tokio::try_join!(bo.renew_identity(), relay.renew_identity()).unwrap();
     relay.synchronize_directory().await;
@@ -453,12 +418,10 @@ async fn unused_token_gives_no_group_to_an_enrollment_that_left_no_trace() {
 async fn node_that_renews_before_its_first_poll_brings_a_lost_revocation() {
     let (mut network, mut relay, ada) = start_with_backup().await;
     network.run_admin("revoke ada").await.unwrap();
-    network.config.credential_lifetime = Duration::from_secs(10);
     restore_and_fork(&mut network, &mut relay, Some("backup.db")).await;
     for command in ["rotate-key", "retire-keys --force"] {
         network.run_admin(command).await.unwrap();
     }
-    tokio::time::sleep(network.config.credential_lifetime).await;
     relay.renew_identity().await.unwrap();
     relay.synchronize_directory().await;
     assert_eq!(network.get_state("ada").await, "revoked");
@@ -478,31 +441,31 @@ async fn staff_list_gives_a_merged_reinstatement_no_group_that_was_removed_since
         network.apply_topology(topology).await.unwrap();
     }
     relay.synchronize_directory().await;
-    assert_eq!(["tickets", "ssh"].map(|service| relay.is_authorized(&laptop, service)), [true, false]);
+    assert!(!relay.is_authorized(&laptop, "ssh"));
 }
 
 #[tokio::test]
-async fn token_of_a_staff_list_outlasts_a_merged_revocation_only_with_reinstate() {
-    for (options, is_valid) in [("--yes --reinstate", true), ("--yes", false)] {
+async fn token_of_a_staff_list_does_not_outlast_a_merged_revocation() {
+    for options in ["--yes --reinstate", "--yes"] {
         let (mut network, mut relay, _) = start_with_backup().await;
         network.run_admin("revoke --force bo").await.unwrap();
         restore_and_fork(&mut network, &mut relay, Some("backup.db")).await;
         let reply = sync_rows(&network, "ada,field\nbo,ops", options).await.unwrap();
         relay.synchronize_directory().await;
         let result = network.enroll(reply["tokens"][0]["token"].as_str().unwrap(), "bo").await;
-        assert_eq!(result.is_ok_and(|laptop| relay.is_authorized(&laptop, "ssh")), is_valid, "{options}");
+        assert!(result.is_err() && network.get_state("bo").await == "revoked", "{options}");
     }
 }
 
 #[tokio::test]
-async fn groups_of_an_invitation_between_two_restorations_are_kept_or_unknown() {
+async fn groups_of_an_invitation_between_two_restorations_are_kept() {
     const BACKUP: &str = "backup @second.db";
     const INVITE: &str = "invite bo --re-enroll --group field";
     for (commands, expected) in [
         (&[INVITE, BACKUP][..], json!(["field"])),
         (&["invite bo --group field", BACKUP], json!(["field"])),
         (&[INVITE, BACKUP, "set-groups bo field ops"], json!(["field", "ops"])),
-        (&[BACKUP, INVITE], json!([])),
+        (&[BACKUP, INVITE], json!(["field"])),
         (&[INVITE, BACKUP, "set-groups bo ops"], json!(["ops"])),
     ] {
         let (mut network, mut relay, _) = start_with_backup().await;
@@ -540,4 +503,48 @@ async fn unused_token_returns_no_membership_of_a_group_that_was_removed_and_adde
     network.invite("bo --group field,ops").await;
     relay.synchronize_directory().await;
     assert_eq!(["tickets", "ssh"].map(|service| relay.is_authorized(&laptop, service)), [true, false]);
+}
+
+#[tokio::test]
+async fn directory_that_a_key_signs_after_its_retirement_admits_nobody() {
+    let (mut network, mut relay, ada) = start_with_backup().await;
+    let (mut other_relay, authority) = (network.add_node("relay-1").await, load_authority(&network));
+    other_relay.synchronize_directory().await;
+    restore_and_fork(&mut network, &mut relay, Some("backup.db")).await;
+    relay.synchronize_directory().await;
+    network.run_admin("rotate-key").await.unwrap();
+    network.run_admin("retire-keys --force").await.unwrap();
+
+    let (mut contents, now) = (relay.directory.contents().clone(), weir_enrollment::get_unix_seconds());
+    contents.regions.insert("forged".parse().unwrap(), ());
+    contents.revoke_device(ada.identity.name(), ada.identity.credential().generation);
+    let forged = authority.sign_directory(contents, network.get_version().await + 1, now, now + 3600);
+    for (node, expected_state) in [(&mut relay, "enrolled"), (&mut other_relay, "revoked")] {
+        node.directory = forged.clone();
+        let _ = node.poll_directory(Duration::ZERO).await;
+        assert!(!network.run_admin("topology").await.unwrap().contains("forged"));
+        assert_eq!(network.get_state("ada").await, expected_state, "only most relays together bring a revocation");
+    }
+}
+
+#[tokio::test]
+async fn log_that_a_retired_key_has_signed_waits_for_an_admin() {
+    for backup in [Some("backup.db"), None] {
+        let (mut network, mut relay, ada) = start_with_backup().await;
+        network.run_admin("set-groups ada ops").await.unwrap();
+        restore_and_fork(&mut network, &mut relay, backup).await;
+        for command in ["rotate-key", "retire-keys --force"] {
+            network.run_admin(command).await.unwrap();
+        }
+        let _ = relay.poll_directory(Duration::ZERO).await;
+        assert!(network.run_admin("status").await.unwrap().contains("see `weir admin recover`: relay-0"));
+        let preview = network.run_admin("recover").await.unwrap_err();
+        assert!(preview.contains("pass --yes") && preview.contains("groups [ops], devices"), "{preview}");
+        assert!(!network.run_admin("list").await.unwrap().contains("ops"));
+
+        network.run_admin("recover --yes").await.unwrap();
+        relay.renew_identity().await.unwrap();
+        relay.synchronize_directory().await;
+        assert!(relay.is_authorized(&ada, "ssh") && !network.run_admin("status").await.unwrap().contains("recover"));
+    }
 }

@@ -6,7 +6,6 @@ use rand::{RngExt, SeedableRng, rngs::StdRng};
 use serde_json::Value;
 
 use crate::{
-    audit::start_earlier_network,
     merge::{restore_and_fork, restore_and_recover},
     staff::sync_rows,
     support::*,
@@ -139,7 +138,6 @@ impl Model {
     async fn restore_backup(&mut self) {
         let backup = self.choose_item(&self.backups.clone());
         self.is_forked = self.rng.random();
-        self.technicians.values_mut().for_each(|technician| technician.token = None);
         self.log.push(format!("restore {backup:?}, fork: {}", self.is_forked));
         if self.is_forked {
             restore_and_fork(&mut self.network, &mut self.relay, backup.as_deref()).await;
@@ -219,22 +217,13 @@ impl Model {
     }
 }
 
+/// `WEIR_MODEL_SEEDS=FIRST..END` runs other seeds.
 #[tokio::test]
 async fn access_follows_the_confirmed_commands_through_restorations() {
-    run_seeds(Network::start).await;
-}
-
-#[tokio::test]
-async fn access_follows_the_confirmed_commands_in_a_network_of_an_earlier_release() {
-    run_seeds(start_earlier_network).await;
-}
-
-/// `WEIR_MODEL_SEEDS=FIRST..END` runs other seeds.
-async fn run_seeds(start_network: impl AsyncFn() -> Network) {
     let seeds = std::env::var("WEIR_MODEL_SEEDS").unwrap_or("0..4".into());
     let (first_seed, end_seed) = seeds.split_once("..").unwrap();
     for seed in first_seed.parse().unwrap()..end_seed.parse().unwrap() {
-        let network = start_network().await;
+        let network = Network::start().await;
         let mut model = Model {
             relay: network.add_node("relay-0").await,
             network,

@@ -1,15 +1,24 @@
 use std::{fs, time::Duration};
 
 use serde_json::json;
-use weir_directory::{AdmissionError, Directory, DirectoryError, Scope};
+use weir_directory::{AdmissionError, Credential, Directory, DirectoryError, Identity, Scope};
 use weir_enrollment::api::Refusal;
 
 use crate::{
     merge::{copy_disk, restore_and_recover},
     staff::sync_rows,
     support::*,
-    upgrade::enroll_unpublished,
 };
+
+/// Signs a credential like that of `model` for `bo`, who has not enrolled.
+fn create_unrecorded_identity(network: &Network, model: &Node) -> Node {
+    let credential = Credential { name: "bo".parse().unwrap(), ..model.identity.credential().clone() };
+    let (signed_credential, state_directory) =
+        (load_authority(network).sign_credential(credential), network.get_state_directory("bo"));
+    state_directory.save_identity(&Identity { signed_credential, ..model.identity.clone() }).unwrap();
+    state_directory.save_directory(&model.directory).unwrap();
+    Node::load(state_directory)
+}
 
 #[tokio::test]
 async fn restored_controller_answers_only_after_it_has_the_newest_directory() {
@@ -58,14 +67,13 @@ async fn token_used_after_the_backup_cannot_be_used_again() {
     network.run_admin("skip-catch-up").await.unwrap();
 
     assert_eq!(get_refusal(network.enroll(&token, "other").await), Refusal::TokenExpired);
-    assert!(matches!(get_refusal(ada.renew_identity().await), Refusal::CatchingUp { .. }), "no relay has reported");
-    network.add_node("relay-0").await;
-    ada.renew_identity().await.unwrap();
-    assert_eq!(network.get_state("ada").await, "enrolled");
+    assert_eq!(get_refusal(ada.renew_identity().await), Refusal::EnrollmentLost);
+    let report = network.run_admin("recover").await.unwrap();
+    assert!(report.contains("not restored  unused tokens, which are void: 1"), "{report}");
 }
 
 #[tokio::test]
-async fn list_claims_nothing_about_enrollments_that_a_restoration_may_have_lost() {
+async fn enrollments_after_the_backup_are_restored() {
     let mut network = Network::start().await;
     let mut relay = network.add_node("relay-0").await;
     let token = network.invite("ada").await;
@@ -77,32 +85,101 @@ async fn list_claims_nothing_about_enrollments_that_a_restoration_may_have_lost(
     network.restore_disk(Some("backup.db")).await;
     relay.synchronize_directory().await;
 
-    assert_eq!([network.get_state("ada").await, network.get_state("bo").await], ["unknown"; 2]);
+    assert_eq!([network.get_state("ada").await, network.get_state("bo").await], ["enrolled"; 2]);
     network.run_admin("revoke bo").await.unwrap();
     assert_eq!(network.query_admin("invite bo --re-enroll").await["tokens"][0]["groups"], json!(["ops"]));
 }
 
 #[tokio::test]
-async fn enrollment_revokes_a_credential_that_a_restoration_lost() {
-    // A copy of the stopped controller's files is a restoration that nothing reveals.
-    for (is_backup, options) in [(true, ""), (true, " --re-enroll"), (false, " --re-enroll")] {
-        let mut network = Network::start().await;
-        let mut relay = network.add_node("relay-0").await;
-        if is_backup {
-            network.run_admin("backup @backup.db").await.unwrap();
-        } else {
-            network.stop_replica(0).await;
-            fs::copy(network.get_path("replica-0/controller.db"), network.get_path("backup.db")).unwrap();
-            network.start_replica(0).await;
-            relay.synchronize_directory().await;
-        }
-        let old = network.add_node("bo --group field").await;
-        network.restore_disk(Some("backup.db")).await;
-        relay.synchronize_directory().await;
+async fn enrollment_that_no_relay_holds_lasts_an_hour_and_is_not_renewed_once_it_is_lost() {
+    let get_lifetime = |node: &Node| node.identity.credential().expires_at - node.identity.credential().issued_at;
+    let mut network = Network::start().await;
+    let (mut relay, mut ada) = (network.add_node("relay-0").await, network.add_node("ada").await);
+    ada.renew_identity().await.unwrap();
+    assert_eq!(get_lifetime(&ada), 3600);
+    relay.synchronize_directory().await;
+    ada.renew_identity().await.unwrap();
+    assert_eq!(get_lifetime(&ada), network.config.credential_lifetime.as_secs());
 
-        let new = network.enroll(&network.invite(&format!("bo --group field{options}")).await, "new").await.unwrap();
+    network.run_admin("backup @backup.db").await.unwrap();
+    let mut lost = network.add_node("bo --group field").await;
+    network.restore_disk(Some("backup.db")).await;
+    relay.synchronize_directory().await;
+    assert_eq!((get_lifetime(&lost), get_refusal(lost.renew_identity().await)), (3600, Refusal::EnrollmentLost));
+    let new = network.enroll(&network.invite("bo --group field --re-enroll").await, "new").await.unwrap();
+    relay.synchronize_directory().await;
+    assert_eq!([relay.admit_node(&lost), relay.admit_node(&new)], [Err(AdmissionError::Revoked), Ok(())]);
+}
+
+#[tokio::test]
+async fn sync_after_a_restoration_counts_each_enrollment_against_the_revocation_limit() {
+    let mut network = Network::start().await;
+    let mut relay = network.add_node("relay-0").await;
+    network.run_admin("backup @backup.db").await.unwrap();
+    let laptops = [network.add_node("bo --group field").await, network.add_node("cy --group field").await];
+    restore_and_recover(&mut network, &mut relay, Some("backup.db")).await;
+    let error = sync_rows(&network, "ada,field", "--yes --max-revocations 1").await.unwrap_err();
+    assert!(error.contains("would revoke 2 technicians"), "{error}");
+    relay.synchronize_directory().await;
+    assert_eq!(laptops.each_ref().map(|laptop| relay.admit_node(laptop)), [Ok(()); 2]);
+    assert!(network.run_admin("recover").await.unwrap().contains("Everything that the relays hold is restored"));
+}
+
+#[tokio::test]
+async fn disk_image_that_lists_no_relay_waits_for_a_report() {
+    let mut network = Network::start().await;
+    network.add_node("ada").await;
+    network.wait_for_own_copy().await;
+    network.stop_replica(0).await;
+    let image = ["controller.db", "control-log"].map(|name| network.get_path("replica-0").join(name));
+    let image = image.map(|path| (fs::read(&path).unwrap(), path));
+    network.start_without_relays().await;
+    let mut relay = network.add_node("relay-0").await;
+    network.run_admin("revoke ada").await.unwrap();
+    relay.synchronize_directory().await;
+    network.stop_replica(0).await;
+    image.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+    network.start_replica(0).await;
+    assert!(network.run_admin("list").await.unwrap_err().contains("skip-catch-up"));
+    relay.synchronize_directory().await;
+    assert_eq!(network.get_state("ada").await, "revoked");
+}
+
+#[tokio::test]
+async fn directory_without_its_log_is_restored_and_the_loss_is_listed() {
+    let mut network = Network::start().await;
+    let (mut relay, ada) = (network.add_node("relay-0").await, network.add_node("ada --group ops").await);
+    let (bo, token) = (network.add_node("bo --group ops").await, network.invite("cy").await);
+    for command in ["backup @backup.db", "revoke ada", "set-groups bo field"] {
+        network.run_admin(command).await.unwrap();
+    }
+    relay.synchronize_directory().await;
+    relay.delete_log();
+    network.restore_disk(Some("backup.db")).await;
+    relay.synchronize_directory().await;
+    assert_eq!((relay.admit_node(&ada), relay.is_authorized(&bo, "ssh")), (Err(AdmissionError::Revoked), false));
+    let identities = network.query_admin("list technicians").await;
+    assert_eq!([&identities[0]["state"], &identities[1]["groups"]], [&json!("revoked"), &json!(["field"])]);
+    assert_eq!(get_refusal(network.enroll(&token, "cy").await), Refusal::TokenExpired);
+    assert!(network.run_admin("recover").await.unwrap().contains("not restored  the audit entries and tokens"));
+}
+
+#[tokio::test]
+async fn large_entry_and_a_copy_that_is_cut_at_any_point_are_restored() {
+    let mut network = Network::start().await;
+    let mut relay = network.add_node("relay-0").await;
+    let rows: String = (0..12_000).map(|index| format!("person-{index}@example.com,field\n")).collect();
+    sync_rows(&network, &rows, "--yes").await.unwrap();
+    relay.synchronize_directory().await;
+    let path = relay.state_directory.path().join("control-log");
+    let copy = fs::read(&path).unwrap();
+    assert!(copy.len() > 2 << 20, "the entry takes only one transfer");
+    for (length, expected_count) in [(copy.len(), 12_000), (copy.len() - 3, 12_000), (copy.len() / 2, 0)] {
+        network.restore_disk(None).await;
+        fs::write(&path, &copy[..length]).unwrap();
+        relay = Node::load(relay.state_directory);
         relay.synchronize_directory().await;
-        assert_eq!([relay.admit_node(&old), relay.admit_node(&new)], [Err(AdmissionError::Revoked), Ok(())]);
+        assert_eq!(network.query_admin("list technicians").await.as_array().unwrap().len(), expected_count, "{length}");
     }
 }
 
@@ -145,12 +222,10 @@ async fn replica_recovers_revocations_that_no_relay_has_from_its_own_copy() {
     let mut ada = network.add_node("ada").await;
     network.run_admin("backup @backup.db").await.unwrap();
     network.run_admin("revoke ada").await.unwrap();
-    let (version, state_directory) = (network.get_version().await, network.get_state_directory("replica-0"));
-    let load_copy = || state_directory.load_file::<weir_directory::Update>("published-directory").unwrap();
-    wait_until("the copy is saved", async || load_copy().is_some_and(|copy| copy.head.version == version)).await;
+    network.wait_for_own_copy().await;
     network.stop_replica(0).await;
     fs::copy(network.get_path("backup.db"), network.get_path("replica-0/controller.db")).unwrap();
-    network.start_replica(0).await;
+    network.start_without_relays().await;
 
     assert_eq!(network.get_state("ada").await, "revoked");
     assert_eq!(get_refusal(ada.renew_identity().await), AdmissionError::Revoked.into());
@@ -161,14 +236,14 @@ async fn old_database_does_not_undo_a_key_retirement() {
     let mut network = Network::start().await;
     let (mut relay, mut ada) = (network.add_node("relay-0").await, network.add_node("ada").await);
     network.run_admin("backup @backup.db").await.unwrap();
-    let mut unrecorded = enroll_unpublished(&network, "bo").await;
+    let mut unrecorded = create_unrecorded_identity(&network, &ada);
     network.run_admin("rotate-key").await.unwrap();
     network.run_admin("retire-keys --force").await.unwrap();
     relay.synchronize_directory().await;
     network.restore_disk(Some("backup.db")).await;
     relay.synchronize_directory().await;
 
-    assert_eq!(get_refusal(unrecorded.renew_identity().await), AdmissionError::RetiredKey.into());
+    assert_eq!(get_refusal(unrecorded.renew_identity().await), Refusal::EnrollmentLost);
     ada.renew_identity().await.unwrap();
     assert_eq!((ada.identity.signed_credential.key_index, relay.admit_node(&ada)), (1, Ok(())));
 }
@@ -228,7 +303,7 @@ async fn admins_who_were_added_after_the_backup_are_listed_and_are_no_leavers() 
     restore_and_recover(&mut network, &mut relay, Some("backup.db")).await;
     sync_rows(&network, "ada,field", "--yes").await.unwrap();
 
-    assert_eq!([network.get_state("bo").await, network.get_state("cy").await], ["unknown"; 2]);
+    assert_eq!([network.get_state("bo").await, network.get_state("cy").await], ["enrolled"; 2]);
     assert!(network.run_admin("invite cy").await.unwrap_err().contains("name of an admin"));
     let mut context = network.create_admin_context();
     context.admin.credential = Some(network.get_path("cy"));

@@ -28,9 +28,7 @@ fn create_context_for_replica(network: &Network, index: usize) -> AdminContext {
 #[tokio::test(flavor = "multi_thread")]
 async fn replica_creates_no_database_by_itself() {
     let (mut network, database) = start_replicas().await;
-    let copy_path = network.get_path("replica-0/published-directory");
-    let has_relay = async || std::fs::read(&copy_path).is_ok_and(|bytes| bytes.windows(7).any(|it| it == b"relay-0"));
-    wait_until("the replica saves the topology", has_relay).await;
+    network.wait_for_own_copy().await;
     network.stop_replica(1).await;
     let config = ControllerConfig { listen: network.addresses[1], database: None, ..network.config.clone() };
     let result = Server::bind(config, network.get_state_directory("replica-1"), Metrics::default()).await;
@@ -51,11 +49,11 @@ async fn replica_creates_no_database_by_itself() {
         assert!(!sqlite_path.exists());
     }
 
-    assert!(network.run_admin("recover").await.unwrap_err().contains("already exists in the database"));
+    assert!(network.run_admin("recover").await.unwrap().contains("needed no recovery"));
     network.stop_replica(0).await;
     network.config.database = Some(other_url);
     network.run_admin("recover").await.unwrap();
-    network.start_replica(0).await;
+    network.start_without_relays().await;
     assert!(network.run_admin("topology").await.unwrap().contains("relay-0"));
 }
 
@@ -160,20 +158,19 @@ async fn confirmed_writes_survive_replica_and_database_failures() {
 
 /// An earlier write would raise the count, and so hide the restoration from a replica that saw only one lost write.
 #[tokio::test(flavor = "multi_thread")]
-async fn the_first_write_after_a_restoration_recovers_the_directory() {
+async fn running_replica_returns_the_lost_blocks_to_a_restored_database() {
     let database = PostgreSql::start(reserve_address());
     let network = Network::start_with(1, |config| config.database = Some(database.get_url())).await;
     network.add_node("ada").await;
     database.save_dump();
-    let (write_count, _) = database.query_counters();
     network.run_admin("revoke ada").await.unwrap();
-    let (_, version) = database.query_counters();
+    network.wait_for_own_copy().await;
+    let list_hashes = || database.execute_sql("SELECT hash FROM log_blocks ORDER BY sequence");
+    let hashes = list_hashes();
     database.restore_dump();
-    wait_until("the directory is recovered", async || database.query_counters().1 >= version).await;
-    assert_eq!(database.query_counters(), (write_count + 1, version));
+    wait_until("the log is restored", async || list_hashes() == hashes).await;
 }
 
-/// A replica that has seen none of the lost writes cannot notice the restoration, and may renew until another has merged.
 #[tokio::test(flavor = "multi_thread")]
 async fn running_replicas_notice_a_restored_database() {
     for waits_for_replicas in [true, false] {
@@ -190,6 +187,7 @@ async fn running_replicas_notice_a_restored_database() {
                 network.run_admin_as(&context, &format!("invite user-{index}")).await.unwrap();
             }
         }
+        network.wait_for_own_copy().await;
         database.restore_dump();
 
         let renewal = ada.renew_identity().await;
@@ -203,7 +201,7 @@ async fn running_replicas_notice_a_restored_database() {
             relay.admit_node(&ada) == Err(AdmissionError::Revoked)
         })
         .await;
-        assert_eq!(get_refusal(network.enroll(&token, "other").await), Refusal::TokenExpired);
+        assert_eq!(get_refusal(network.enroll(&token, "other").await), Refusal::TokenUsed);
         assert_eq!(get_refusal(ada.renew_identity().await), AdmissionError::Revoked.into());
     }
 }

@@ -194,41 +194,20 @@ async fn unattended_run_grants_groups_to_a_limited_number_of_technicians() {
     assert_eq!(reply["tokens"].as_array().unwrap().len(), 10);
 }
 
-/// A trigger fails the second batch and damages the record of the first, until the test repairs it.
-#[tokio::test]
-async fn sync_reports_its_revocation_once_the_database_is_readable_again() {
-    let network = Network::start().await;
-    network.run_admin("invite ada bo --group field").await.unwrap();
-    let path = network.get_path("replica-0/controller.db");
-    let statements = "CREATE TABLE saved (changes BLOB); CREATE TRIGGER fault AFTER INSERT ON sync_progress BEGIN \
-                      SELECT RAISE(FAIL, 'I/O error') FROM saved; INSERT INTO saved VALUES (NEW.changes); \
-                      UPDATE sync_progress SET changes = x'ff'; END";
-    execute_sqlite(&path, statements).await;
-    let repair_database = async {
-        wait_until("bo is revoked", async || network.get_state("bo").await == "revoked").await;
-        tokio::time::sleep(std::time::Duration::from_millis(1500)).await;
-        execute_sqlite(&path, "UPDATE sync_progress SET changes = (SELECT changes FROM saved)").await;
-    };
-    let error = tokio::join!(sync_rows(&network, "ada,ops", "--yes"), repair_database).0.unwrap_err();
-    assert!(error.contains("- technician bo"), "{error}");
-}
-
 /// A trigger on the record of the revocation's batch causes the fault.
 #[tokio::test]
-async fn sync_that_fails_after_a_revocation_reports_it() {
-    for (statement, expected) in [
-        ("SELECT RAISE(FAIL, 'disk is full') WHERE (SELECT COUNT(*) FROM sync_progress) > 1", "cannot use its storage"),
-        ("DELETE FROM invitations WHERE name = 'ada'", "this command was interrupted"),
-    ] {
-        let network = Network::start().await;
-        network.run_admin("invite ada bo --group field").await.unwrap();
-        let trigger = format!("CREATE TRIGGER fault AFTER INSERT ON sync_progress BEGIN {statement}; END");
-        execute_sqlite(&network.get_path("replica-0/controller.db"), trigger.leak()).await;
-        let error = sync_rows(&network, "ada,ops", "--yes").await.unwrap_err();
-        assert!(error.contains("- technician bo") && !error.contains("~ technician ada"), "{error}");
-        assert!(error.contains(expected), "{error}");
-        assert_eq!(network.get_state("bo").await, "revoked");
-    }
+async fn sync_that_cannot_commit_changes_nothing() {
+    let network = Network::start().await;
+    network.run_admin("invite ada bo --group field").await.unwrap();
+    let (path, identities) = (network.get_path("replica-0/controller.db"), network.query_admin("list").await);
+    execute_sqlite(
+        &path,
+        "CREATE TRIGGER fault BEFORE INSERT ON log_blocks BEGIN SELECT RAISE(FAIL, 'disk is full'); END",
+    )
+    .await;
+    let error = sync_rows(&network, "ada,ops\ncy,ops", "--yes").await.unwrap_err();
+    assert!(error.contains("cannot use its storage"), "{error}");
+    assert_eq!(network.query_admin("list").await, identities);
 }
 
 #[tokio::test]

@@ -2,7 +2,7 @@
 
 use std::{fs, time::Duration};
 
-use weir_directory::{Authority, Update};
+use weir_directory::Authority;
 
 use crate::support::*;
 
@@ -10,19 +10,14 @@ use crate::support::*;
 async fn key_rotation_fails_until_the_key_file_is_saved() {
     let network = Network::start().await;
     // A directory in a file's place makes the final rename fail.
-    let paths = ["replica-0/network-key", "replica-0/published-directory"].map(|name| network.get_path(name));
-    for path in &paths {
-        wait_until("the file is replaced", async || fs::remove_file(path).and_then(|()| fs::create_dir(path)).is_ok())
-            .await;
-    }
+    let path = network.get_path("replica-0/network-key");
+    fs::remove_file(&path).and_then(|()| fs::create_dir(&path)).unwrap();
     let error = network.run_admin("rotate-key").await.unwrap_err();
     assert!(error.contains("`network-key` is not up to date"), "{error}");
     assert!(network.run_admin("status").await.unwrap().contains("network-key"));
 
-    for path in &paths {
-        fs::remove_dir(path).unwrap();
-        wait_until("the write is repeated", async || path.is_file()).await;
-    }
+    fs::remove_dir(&path).unwrap();
+    wait_until("the write is repeated", async || path.is_file()).await;
     let key_file = network.get_state_directory("replica-0").load_file("network-key");
     let (_, authority): ([u8; 32], Authority) = key_file.unwrap().unwrap();
     assert_eq!(authority.chain().newest_index(), 1);
@@ -38,8 +33,8 @@ async fn init_that_failed_to_commit_can_be_repeated() {
     fs::create_dir(network.get_path("new")).unwrap();
     network.run_admin("backup @new/controller.db").await.unwrap();
     let path = network.get_path("new/controller.db");
-    let statements = "DELETE FROM signed_state; DELETE FROM audit_log; UPDATE network SET directory_version = 0; \
-                      CREATE TRIGGER fail BEFORE INSERT ON signed_state BEGIN SELECT RAISE(FAIL, 'disk is full'); END";
+    let statements = "DELETE FROM log_blocks; DELETE FROM signing_keys; DELETE FROM audit_log; \
+                      CREATE TRIGGER fail BEFORE INSERT ON log_blocks BEGIN SELECT RAISE(FAIL, 'disk is full'); END";
     execute_sqlite(&path, statements).await;
     let error = network.run_admin_as(&context, "init --address localhost:443").await.unwrap_err();
     assert!(error.contains("disk is full"), "{error}");
@@ -78,16 +73,11 @@ async fn rotation_updates_the_target_of_a_linked_key_file() {
 }
 
 #[tokio::test]
-async fn directory_copy_is_saved_while_the_key_file_is_unwritable() {
+async fn log_copy_is_saved_while_the_key_file_is_unwritable() {
     let network = Network::start().await;
     let key_path = network.get_path("replica-0/network-key");
     fs::remove_file(&key_path).and_then(|()| fs::create_dir(&key_path)).unwrap();
     network.run_admin("rotate-key").await.unwrap_err();
     network.run_admin("revoke --force bo").await.unwrap();
-    let (version, state_directory) = (network.get_version().await, network.get_state_directory("replica-0"));
-    wait_until("`published-directory` has the revocation", async || {
-        let copy = state_directory.load_file::<Update>("published-directory").unwrap();
-        copy.is_some_and(|copy| copy.head.version >= version)
-    })
-    .await;
+    network.wait_for_own_copy().await;
 }

@@ -1,7 +1,6 @@
 //! The groups that `invite` without `--group` gives to a name that has not enrolled.
 //!
-//! They are those of the name's last `sync`, `set-groups` or `invite --group`. If a restoration has lost an
-//! `invite --group` that no later command has replaced, they may be unknown, but are never those of an earlier command.
+//! They are those of the name's last `sync`, `set-groups` or `invite --group`. No restoration changes that.
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use serde_json::json;
@@ -20,16 +19,7 @@ const STEP_COUNT: usize = 60;
 struct InviteeModel {
     name: String,
     groups: &'static [&'static str],
-    /// The step of the `invite --group` that set `groups`, if no other command has set them since.
-    invitation_step: Option<usize>,
-    may_be_unknown: bool,
     history: Vec<String>,
-}
-
-impl InviteeModel {
-    fn set_groups(&mut self, groups: &'static [&'static str], invitation_step: Option<usize>) {
-        (self.groups, self.invitation_step, self.may_be_unknown) = (groups, invitation_step, false);
-    }
 }
 
 async fn run_sequence(seed: u64) {
@@ -52,7 +42,6 @@ async fn run_sequence(seed: u64) {
             1 => {
                 restore_and_recover(&mut network, &mut relay, Some(&format!("backup-{backup_step}"))).await;
                 for invitee in &mut invitees {
-                    invitee.may_be_unknown |= invitee.invitation_step > Some(backup_step);
                     invitee.history.push("restore".into());
                 }
             }
@@ -61,31 +50,29 @@ async fn run_sequence(seed: u64) {
                 for invitee in &mut invitees {
                     let groups = GROUP_SETS[rng.random_range(0..GROUP_SETS.len())];
                     rows.push(format!("{},{}", invitee.name, groups.join(" ")));
-                    if groups != invitee.groups || invitee.may_be_unknown {
-                        invitee.set_groups(groups, None);
-                    }
+                    invitee.groups = groups;
                     invitee.history.push(format!("sync {}", groups.join(" ")));
                 }
                 sync_rows(&network, &rows.join("\n"), "--yes").await.unwrap();
             }
             _ => {
                 for invitee in &mut invitees {
-                    run_name_command(&network, &mut rng, invitee, step).await;
+                    run_name_command(&network, &mut rng, invitee).await;
                 }
             }
         }
     }
 }
 
-async fn run_name_command(network: &Network, rng: &mut StdRng, invitee: &mut InviteeModel, step: usize) {
+async fn run_name_command(network: &Network, rng: &mut StdRng, invitee: &mut InviteeModel) {
     let (name, groups) = (invitee.name.clone(), GROUP_SETS[rng.random_range(0..GROUP_SETS.len())]);
     let command = match rng.random_range(0..5) {
         0 => {
-            invitee.set_groups(groups, None);
+            invitee.groups = groups;
             format!("set-groups {name} {}", groups.join(" "))
         }
         choice @ (1 | 2) => {
-            invitee.set_groups(groups, Some(step));
+            invitee.groups = groups;
             format!("invite {name} --group {}{}", groups.join(","), if choice == 1 { "" } else { " --re-enroll" })
         }
         _ => format!("invite {name}"),
@@ -94,9 +81,6 @@ async fn run_name_command(network: &Network, rng: &mut StdRng, invitee: &mut Inv
     let reply = network.query_admin(&command).await;
     if command.starts_with("invite") {
         let actual = &reply["tokens"][0]["groups"];
-        if invitee.may_be_unknown && *actual == json!([]) {
-            invitee.set_groups(&[], None);
-        }
         assert_eq!(*actual, json!(invitee.groups), "{:?}", invitee.history);
     }
 }
@@ -119,17 +103,13 @@ async fn start_with_regrouped_token() -> (Network, Node) {
 }
 
 #[tokio::test]
-async fn revocation_keeps_the_groups_of_a_void_token() {
-    for (backup, expected) in [("third.db", Some(json!(["field"]))), ("second.db", None)] {
+async fn revocation_keeps_the_groups_of_a_token() {
+    for backup in ["third.db", "second.db"] {
         let (mut network, mut relay) = start_with_regrouped_token().await;
         network.run_admin("backup @third.db").await.unwrap();
         restore_and_recover(&mut network, &mut relay, Some(backup)).await;
         network.run_admin("revoke bo").await.unwrap();
-        let command = "invite bo --re-enroll";
-        match expected {
-            Some(expected) => assert_eq!(network.query_admin(command).await["tokens"][0]["groups"], expected),
-            None => assert!(network.run_admin(command).await.unwrap_err().contains("needs --group")),
-        }
+        assert_eq!(network.query_admin("invite bo --re-enroll").await["tokens"][0]["groups"], json!(["field"]));
     }
 }
 
@@ -155,8 +135,6 @@ async fn newer_backup_returns_no_groups_that_were_replaced_in_an_older_one() {
         network.run_admin("backup @newer.db").await.unwrap();
         restore_and_recover(&mut network, &mut relay, Some("older.db")).await;
         if is_listed {
-            // The first list after a restoration publishes all its names.
-            sync_rows(&network, "ada,field", "--yes").await.unwrap();
             sync_rows(&network, "ada,field\nbo,field", "--yes").await.unwrap();
         } else {
             network.invite("bo --re-enroll --group field").await;
@@ -164,7 +142,7 @@ async fn newer_backup_returns_no_groups_that_were_replaced_in_an_older_one() {
         network.run_admin("backup @latest.db").await.unwrap();
 
         restore_and_recover(&mut network, &mut relay, Some("newer.db")).await;
-        assert!(network.run_admin("invite bo --re-enroll").await.unwrap_err().contains("needs --group"));
+        assert_eq!(network.query_admin("invite bo --re-enroll").await["tokens"][0]["groups"], json!(["field"]));
         restore_and_recover(&mut network, &mut relay, Some("latest.db")).await;
         assert_eq!(network.query_admin("invite bo --re-enroll").await["tokens"][0]["groups"], json!(["field"]));
     }
@@ -184,7 +162,7 @@ async fn groups_repeated_before_a_merge_replace_those_of_a_newer_backup() {
     restore_and_fork(&mut network, &mut relay, Some("older.db")).await;
     network.invite("bo --group field").await;
     restore_and_recover(&mut network, &mut relay, Some("newer.db")).await;
-    assert_eq!(network.query_admin("invite bo").await["tokens"][0]["groups"], json!([]));
+    assert_eq!(network.query_admin("invite bo").await["tokens"][0]["groups"], json!(["field"]));
 }
 
 #[tokio::test]
@@ -192,8 +170,8 @@ async fn lost_invitation_with_the_groups_of_a_newer_backup_keeps_them() {
     let cases = [
         ("bo", &["field"][..], json!(["field"])),
         ("cy", &["ops", "field"], json!(["field"])),
-        ("di", &["field", "ops"], json!([])),
-        ("ed", &["field,ops"], json!([])),
+        ("di", &["field", "ops"], json!(["ops"])),
+        ("ed", &["field,ops"], json!(["field", "ops"])),
     ];
     let mut network = Network::start().await;
     let mut relay = network.add_node("relay-0").await;
@@ -217,7 +195,6 @@ async fn unmarked_groups_repeated_before_a_merge_replace_those_of_a_newer_backup
     let mut network = Network::start().await;
     let mut relay = network.add_node("relay-0").await;
     network.invite("bo cy --group field").await;
-    // Only `cy` gets an entry in the directory.
     network.run_admin("set-groups cy field").await.unwrap();
     network.run_admin("backup @older.db").await.unwrap();
     restore_and_recover(&mut network, &mut relay, Some("older.db")).await;
@@ -225,7 +202,7 @@ async fn unmarked_groups_repeated_before_a_merge_replace_those_of_a_newer_backup
     network.run_admin("backup @newer.db").await.unwrap();
     restore_and_fork(&mut network, &mut relay, Some("older.db")).await;
     network.invite("bo cy --group field").await;
-    for (backup, expected) in [("newer.db", json!([])), ("older.db", json!(["field"]))] {
+    for (backup, expected) in [("newer.db", json!(["field"])), ("older.db", json!(["field"]))] {
         restore_and_recover(&mut network, &mut relay, Some(backup)).await;
         let tokens = &network.query_admin("invite bo cy").await["tokens"];
         assert_eq!([&tokens[0]["groups"], &tokens[1]["groups"]], [&expected, &json!(["field"])], "{backup}");
@@ -245,7 +222,7 @@ async fn revocation_before_a_merge_keeps_no_groups_that_a_lost_invitation_replac
     network.run_admin("set-groups di ops").await.unwrap();
     network.run_admin("revoke bo cy di").await.unwrap();
     relay.synchronize_directory().await;
-    assert!(network.run_admin("invite bo --re-enroll").await.unwrap_err().contains("needs --group"));
+    assert_eq!(network.query_admin("invite bo --re-enroll").await["tokens"][0]["groups"], json!(["field"]));
     let tokens = &network.query_admin("invite cy di --re-enroll").await["tokens"];
     assert_eq!([&tokens[0]["groups"], &tokens[1]["groups"]], [&json!(["ops"]); 2]);
 }

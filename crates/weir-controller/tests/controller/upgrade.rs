@@ -1,108 +1,127 @@
-//! Rows and directory entries as earlier releases left them.
+//! Databases, directories and admin files as earlier releases left them.
 
-use serde_json::json;
-use weir_controller::{Controller, MintRequest};
-use weir_directory::{AdmissionError, Authority, IdentityOverride};
+use std::{fs, time::Duration};
+
+use weir_directory::{AdmissionError, Authority, SigningKey};
+use weir_enrollment::{api::Refusal, get_unix_seconds};
 
 use crate::{
-    audit::{edit_database, start_earlier_network},
     merge::{restore_and_fork, restore_and_recover},
     staff::sync_rows,
     support::*,
 };
 
-/// Enrolls `name` in the group `ops` without a trace in the directory, as earlier releases did.
-pub async fn enroll_unpublished(network: &Network, name: &str) -> Node {
-    let controller = Controller::open(network.config.clone(), network.get_state_directory("replica-0")).await.unwrap();
-    let request = MintRequest { name: name.parse().unwrap(), groups: vec!["ops".parse().unwrap()] };
-    let identity = controller.mint_identities(vec![request]).await.unwrap().remove(0);
-    let (state_directory, directory) = (network.get_state_directory(name), controller.load_directory().await.unwrap());
-    controller.close().await;
-    state_directory.save_identity(&identity).unwrap();
-    Node { state_directory, identity, directory }
-}
-
-#[tokio::test]
-async fn sync_after_a_restoration_revokes_a_leaver_whose_enrollment_is_unpublished() {
-    for backup in [Some("backup"), None] {
-        let mut network = start_earlier_network().await;
-        let (mut relay, early) = (network.add_node("relay-0").await, enroll_unpublished(&network, "early").await);
-        network.run_admin("backup @backup").await.unwrap();
-        let (late, mut leaver) =
-            (enroll_unpublished(&network, "late").await, enroll_unpublished(&network, "leaver").await);
-        let (invited, recorded) = (enroll_unpublished(&network, "invited").await, network.add_node("recorded").await);
-        restore_and_recover(&mut network, &mut relay, backup).await;
-        network.invite("invited").await;
-        let rows = "early,ops\nlate,ops\ninvited,\nrecorded,\n";
-        sync_rows(&network, rows, "--dry-run").await.unwrap();
-        relay.synchronize_directory().await;
-        assert_eq!(relay.admit_node(&leaver), Ok(()));
-
-        sync_rows(&network, rows, "--yes").await.unwrap();
-        relay.synchronize_directory().await;
-        assert_eq!(relay.admit_node(&leaver), Err(AdmissionError::Revoked), "the leaver is still admitted");
-        assert_eq!(get_refusal(leaver.renew_identity().await), AdmissionError::Revoked.into());
-        for mut laptop in [early, late, invited, recorded] {
-            laptop.renew_identity().await.unwrap();
-            assert_eq!(relay.admit_node(&laptop), Ok(()), "{}", laptop.identity.name());
+/// Runs a command with a file that the signing key `authority` has signed as earlier releases did. That of version
+/// 0.1.0 has no `issued_at`.
+async fn use_old_credential(
+    network: &Network,
+    authority: &Authority,
+    name: &str,
+    issued_at: Option<u64>,
+) -> Result<String, String> {
+    let (signer, key, key_index) =
+        (authority.signing_key(), SigningKey::from([7; 32]), authority.chain().newest_index());
+    let (subject, directory) = ((name, 1u64, key.verifying_key()), network.get_state_directory(""));
+    let controller = (signer.verifying_key(), [network.addresses[0].to_string()].to_vec());
+    match issued_at {
+        None => {
+            directory.save_file("old", &(key, (subject, key_index, signer.sign("weir/1 admin", &subject)), controller))
         }
-
-        // A later list gives the name access only through a new token.
-        let reply = sync_rows(&network, &format!("{rows}leaver,field"), "--yes").await.unwrap();
-        relay.synchronize_directory().await;
-        assert_eq!(relay.admit_node(&leaver), Err(AdmissionError::Revoked));
-        let laptop = network.enroll(reply["tokens"][0]["token"].as_str().unwrap(), "new-laptop").await.unwrap();
-        relay.synchronize_directory().await;
-        assert_eq!(relay.admit_node(&laptop), Ok(()));
-        assert_eq!(["tickets", "ssh"].map(|service| relay.is_authorized(&laptop, service)), [true, false]);
-    }
-}
-
-#[tokio::test]
-async fn sync_invites_a_name_that_an_earlier_release_reinstated_and_regrouped_after_the_backup() {
-    for group in ["field", "ops"] {
-        let mut network = start_earlier_network().await;
-        let mut relay = network.add_node("relay-0").await;
-        network.run_admin("backup @backup").await.unwrap();
-        network.add_node("bo --re-enroll --group ops").await;
-        relay.synchronize_directory().await;
-        // The entry of an earlier release's `revoke`, `invite --re-enroll` and `set-groups`.
-        let key_file = network.get_state_directory("replica-0").load_file::<([u8; 32], Authority)>("network-key");
-        let (mut contents, head) = (relay.directory.contents().clone(), relay.directory.head());
-        let groups = Some(vec![*contents.groups.get(group).unwrap()]);
-        contents
-            .identities
-            .insert("ada".parse().unwrap(), IdentityOverride { minimum_generation: head.version, groups });
-        relay.directory =
-            key_file.unwrap().unwrap().1.sign_directory(contents, head.version + 1, head.issued_at, head.expires_at);
-        network.restore_disk(Some("backup")).await;
-        relay.synchronize_directory().await;
-
-        let tokens = &sync_rows(&network, "ada,field\nbo,ops", "--yes").await.unwrap()["tokens"];
-        assert_eq!((tokens.as_array().unwrap().len(), &tokens[0]["name"]), (1, &json!("ada")));
-        assert_eq!(sync_rows(&network, "ada,field\nbo,ops", "--yes").await.unwrap()["changes"], json!([]));
-        network.enroll(tokens[0]["token"].as_str().unwrap(), "ada").await.unwrap();
-    }
-}
-
-#[tokio::test]
-async fn groups_beside_a_revocation_are_no_credential() {
-    for is_restored in [false, true] {
-        let mut network = Network::start().await;
-        let (mut relay, _) = (network.add_node("relay-0").await, network.add_node("ada --group ops").await);
-        network.invite("ada --re-enroll --group field").await;
-        // The entry becomes a revocation with the group `ops`, as after an earlier release's `set-groups`.
-        edit_database(&network, "UPDATE enrollments SET generation = generation - 1 WHERE name = 'ada'").await;
-        if is_restored {
-            network.run_admin("backup @backup").await.unwrap();
-            restore_and_recover(&mut network, &mut relay, Some("backup")).await;
-        } else {
-            edit_database(&network, "UPDATE invitations SET expires_at = 2").await;
+        Some(time) => {
+            let certificate = (subject, key_index, signer.sign("weir/2 admin", &(subject, time)), issued_at);
+            directory.save_file("old", &(key, certificate, controller))
         }
-        let identities = network.query_admin("list").await;
-        assert_eq!([&identities[0]["name"], &identities[0]["groups"]], [&json!("ada"), &json!(["field"])]);
-        assert_eq!(sync_rows(&network, "ada,field", "--yes").await.unwrap()["tokens"][0]["groups"], json!(["field"]));
     }
+    .unwrap();
+    let mut context = network.create_admin_context();
+    context.admin.credential = Some(network.get_path("old"));
+    network.run_admin_as(&context, "status").await
+}
+
+fn is_expired(result: Result<String, String>) -> bool {
+    result.is_err_and(|error| error.contains("has expired"))
+}
+
+/// Returns a node of the fixture, which dials the replica's present address.
+fn load_node(network: &Network, name: &str) -> Node {
+    let mut node = Node::load(network.get_state_directory(name));
+    node.identity.controllers = vec![network.addresses[0].to_string()];
+    node.state_directory.save_identity(&node.identity).unwrap();
+    node
+}
+
+#[tokio::test]
+async fn expiry_of_an_earlier_release_is_fixed_at_the_upgrade_and_outlasts_the_database() {
+    // The row that a lifetime of 300 s has left.
+    let edit = "INSERT INTO enrollments SELECT 'idle', kind, group_ids, 1, public_keys, key_index, unixepoch() - 300 \
+                FROM enrollments WHERE name = 'admin'; UPDATE network SET restored_at = 0";
+    let mut network = Network::extract_fixture("de75b2e", edit).await;
+    let (authority, now) = (load_authority(&network), get_unix_seconds());
+    network.config.admin_credential_lifetime = Duration::from_secs(1000);
+    network.start_without_relays().await;
+    let mut relay = load_node(&network, "relay-1");
+    for is_recovered in [false, true] {
+        if is_recovered {
+            network.config.admin_credential_lifetime = Duration::from_secs(1_000_000);
+            restore_and_fork(&mut network, &mut relay, None).await;
+            assert!(is_expired(use_old_credential(&network, &authority, "recent", Some(now - 600)).await));
+            relay.synchronize_directory().await;
+        }
+        use_old_credential(&network, &authority, "recent", Some(now - 600)).await.unwrap();
+        assert!(is_expired(use_old_credential(&network, &authority, "unused", Some(now - 1000)).await));
+        assert!(use_old_credential(&network, &authority, "idle", Some(now - 600)).await.is_err());
+    }
+}
+
+#[tokio::test]
+async fn network_that_began_with_the_log_accepts_no_certificate_without_an_expiry() {
+    let network = Network::start().await;
+    for issued_at in [None, Some(get_unix_seconds())] {
+        assert!(is_expired(use_old_credential(&network, &load_authority(&network), "grace", issued_at).await));
+    }
+}
+
+#[tokio::test]
+async fn retirement_by_version_0_1_0_does_not_end_its_admin_credentials() {
+    let edit = "INSERT INTO audit_log SELECT MAX(sequence) + 1, 1, 'admin', 'retire-keys', '', 'accepted keys: 1 to 1' FROM audit_log";
+    let mut network = Network::extract_fixture("0.1.0", edit).await;
+    let state_directory = network.get_state_directory("replica-0");
+    let (storage_key, mut authority): ([u8; 32], Authority) =
+        state_directory.load_file("network-key").unwrap().unwrap();
+    authority.oldest_key_index = 1;
+    state_directory.save_file("network-key", &(storage_key, authority)).unwrap();
+    network.start_without_relays().await;
+    let mut context = network.create_admin_context();
+    (context.admin.credential, context.admin.controllers) =
+        (Some(network.get_path("old")), vec![network.addresses[0].to_string()]);
+    let use_old_file = async || {
+        fs::copy(network.get_path("replica-0/admin-credential"), network.get_path("old")).unwrap();
+        network.run_admin_as(&context, "list").await
+    };
+    assert_eq!(network.query_admin("status").await["oldest_key_index"], 1);
+    use_old_file().await.unwrap();
+    network.run_admin("rotate-key").await.unwrap();
+    network.run_admin("retire-keys --force").await.unwrap();
+    assert!(use_old_file().await.unwrap_err().contains("retired key"));
+}
+
+#[tokio::test]
+async fn enrollment_that_only_an_earlier_directory_shows_is_listed_renews_and_can_be_revoked() {
+    const LONG_NAME: &str = "gus.whose.name.needs.several.parts@example.com";
+    let mut network = Network::extract_fixture("de75b2e", "").await;
+    network.restore_stopped_disk(Some("backup")).await;
+    let [mut first, mut second, mut third, mut gus, hal] =
+        ["relay-1", "relay-2", "relay-3", "gus", "hal"].map(|it| load_node(&network, it));
+    tokio::join!(first.synchronize_directory(), second.synchronize_directory(), third.synchronize_directory());
+    assert_eq!([network.get_state(LONG_NAME).await, network.get_state("hal").await], ["unknown", "absent"]);
+    assert_eq!(first.admit_node(&hal), Err(AdmissionError::Revoked));
+    gus.renew_identity().await.unwrap();
+    assert_eq!(network.get_state(LONG_NAME).await, "enrolled");
+
+    let error = sync_rows(&network, "ada,field", "--yes --max-revocations 1").await.unwrap_err();
+    assert!(error.contains("would revoke 3 technicians"), "{error}");
+    sync_rows(&network, "ada,field", "--yes").await.unwrap();
+    assert_eq!(get_refusal(gus.renew_identity().await), Refusal::from(AdmissionError::Revoked));
 }
 
 #[tokio::test]
@@ -122,19 +141,6 @@ async fn lost_enrollment_with_a_newer_token_stays_a_credential() {
         relay.synchronize_directory().await;
         assert_eq!((relay.admit_node(&ada), relay.is_authorized(&ada, "ssh")), (Ok(()), false));
     }
-}
-
-#[tokio::test]
-async fn rows_from_before_the_addition_of_a_node_do_not_block_its_invitation() {
-    let network = Network::start().await;
-    network.add_node("york-0").await;
-    edit_database(&network, "CREATE TABLE former_rows AS SELECT * FROM enrollments WHERE name = 'york-0'").await;
-    network.apply_topology(&TOPOLOGY.replace("york-0", "york-1")).await.unwrap();
-    network.apply_topology(TOPOLOGY).await.unwrap();
-    edit_database(&network, "INSERT INTO enrollments SELECT * FROM former_rows").await;
-    network.add_node("york-0").await;
-    network.run_admin("revoke york-0").await.unwrap();
-    assert!(network.run_admin("invite york-0").await.unwrap_err().contains("--re-enroll"));
 }
 
 #[tokio::test]
@@ -165,7 +171,11 @@ async fn admins_have_no_groups_in_the_directory_and_outlast_a_restoration() {
             assert_eq!(identity.groups, None, "{name}");
         }
         let rows = network.query_admin("list").await;
-        let admins = rows.as_array().unwrap().iter().filter(|row| row["kind"] == "admin" && row["name"] != "admin");
+        let admins = rows
+            .as_array()
+            .unwrap()
+            .iter()
+            .filter(|row| row["kind"] == "admin" && row["name"] != "admin" && row["state"] != "revoked");
         assert_eq!(admins.map(|row| row["name"].as_str().unwrap()).collect::<Vec<_>>(), expected_names);
     }
 }

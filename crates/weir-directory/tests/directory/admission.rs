@@ -89,26 +89,3 @@ fn names_are_lowercased_and_restricted() {
         assert_eq!(decode::<Name>(&encode(text)), None, "{text:?}");
     }
 }
-
-#[test]
-fn record_confirms_no_other_keys_with_its_fingerprint() {
-    // A collision search found these keys, whose records have the same fingerprint.
-    let keys = [0x42f807b84af202c_u64, 0x59dfc33909bbef9].map(|number| {
-        let mut agreement = [0; 32];
-        agreement[..8].copy_from_slice(&number.to_le_bytes());
-        PublicKeys { signing: VerifyingKey([0; 32]), agreement }
-    });
-    let (name, record_key) = ("ada".parse().unwrap(), RecordKey::new(&[1; 32]));
-    let records = keys.each_ref().map(|keys| EnrollmentRecord { name: &name, generation: 1, keys, groups: &[] });
-    let contents = records.each_ref().map(|record| {
-        let mut contents = Contents::default();
-        contents.add_record(&record_key, record);
-        contents
-    });
-    let fingerprints = contents.clone().map(|contents| {
-        let mut update = sign_contents(&create_authority(), contents, 1).create_update(0, Scope::Full);
-        update.replace_records(Vec::new()).remove(0).1.key
-    });
-    assert_eq!(fingerprints[0], fingerprints[1]);
-    assert_eq!(records.each_ref().map(|record| contents[0].has_record(&record_key, record)), [true, false]);
-}

@@ -100,8 +100,8 @@ fn a_controller_keeps_the_additions_of_a_later_release_in_edits_and_merges() {
     let later = apply_update(None, Scope::Full, sign_records(create_later_records(), 2, &())).unwrap();
     let mut edited = later.contents().clone();
     edited.set_roaming_timeout(Some(Duration::from_secs(5)));
-    let mut merged = Contents::default();
-    merged.merge_branch(later.contents(), later.version(), &|version| version);
+    let mut merged = later.contents().clone();
+    merged.restamp_differences(&Contents::default());
     for contents in [edited, merged] {
         let records = list_records(&sign_contents(&create_authority(), contents, 3), 0, Scope::Full);
         for (_, expected) in create_later_records() {
@@ -176,17 +176,14 @@ fn roaming_timeouts_reach_a_client() {
 }
 
 #[test]
-fn no_generation_of_a_mark_or_record_may_fall() {
-    let (name, keys) = (parse_name("ada"), create_identity(&create_authority(), "ada", Role::Client).credential().keys);
-    let record = EnrollmentRecord { name: &name, generation: 5, keys: &keys, groups: &[] };
-    let edits: [&dyn Fn(&mut Contents); 6] = [
-        &|it| it.add_record(&RecordKey::new(&[1; 32]), &record),
-        &|it| it.set_cutoff_generation(5),
-        &|it| it.raise_name_cutoff(&name, 5),
-        &|it| it.add_checkpoint(b"tag", 5),
-        &|it| it.mark_admin(&name, 5),
-        &|it| it.mark_token_groups(&name, 5, b"tag"),
-    ];
+fn no_revocation_or_cutoff_may_be_dropped() {
+    let name = parse_name("ada");
+    let decode_mark = |kind, key: &[u8]| {
+        let record = Record { kind, is_critical: true, key: key.into(), value: Some(encode(&5u64).into()) };
+        Contents::decode_records(vec![(1, record)], Scope::Full).unwrap()
+    };
+    let edits: [&dyn Fn(&mut Contents); 3] =
+        [&|it| it.revoke_device(&name, 5), &|it| *it = decode_mark(5, &[]), &|it| *it = decode_mark(7, &[1; 8])];
     for (index, edit) in edits.iter().enumerate() {
         let mut contents = Contents::default();
         edit(&mut contents);

@@ -40,8 +40,6 @@ fn reserved_names_of_format_1_become_records() {
     let names: Vec<_> = contents.identities.iter().map(|(name, _)| name.as_str()).collect();
     assert_eq!(names, ["ada", "bo", "cy", "eve", "gus.whose.name.needs.several.parts@example.com", "hal"]);
     assert_eq!(contents.list_admins(), [parse_name("eve")]);
-    assert_eq!(contents.list_checkpoint_bounds(), (1..=29).collect());
-    assert_eq!(contents.get_token_groups_generation(&parse_name("hal")), 1_799_529_559_732);
     assert_eq!([contents.get_name_cutoff(&bo), contents.get_cutoff_generation()], [1_799_529_554_000; 2]);
 
     // Only its record admits a credential from before the cutoff.

@@ -72,16 +72,21 @@ fn bulk_invitation_does_not_delay_a_revocation_and_can_be_repeated_after_a_crash
     assert_ne!(get_last_action(&network), "invite");
 
     fs::write(&staff_path, format!("name,groups\n{rows}")).unwrap();
-    let mut invitation = Process::spawn(command.stderr(Stdio::null()));
-    wait_until("the invitation has started", || get_last_action(&network) == "invite");
-    let started_at = Instant::now();
-    network.run_admin(&["revoke", "client-0"]);
+    // This run cannot write its tokens, so they stay undelivered.
+    let mut first_command = network.get_node(CONTROLLER).create_command(&["admin", "invite"]);
+    first_command.arg("--csv").arg(&staff_path).stdout(fs::File::create("/dev/full").unwrap()).stderr(Stdio::null());
+    let mut invitation = Process::spawn(&mut first_command);
+    wait_until("the invitation has ended", || {
+        let started_at = Instant::now();
+        network.run_admin(&["revoke", "client-0"]);
+        assert!(started_at.elapsed() < ENFORCEMENT_DEADLINE);
+        invitation.0.try_wait().unwrap().is_some()
+    });
     assert_reset(&mut stream);
-    println!("revocation beside an invitation: {:?}", started_at.elapsed());
-    assert!(started_at.elapsed() < ENFORCEMENT_DEADLINE);
+    assert!(!invitation.wait_for_exit().success());
+    assert_eq!(network.query_admin(&["list", "technicians"]).as_array().unwrap().len(), names.len() + 1);
 
     network.get_node(CONTROLLER).kill();
-    assert!(!invitation.wait_for_exit().success(), "the revocation waited for the whole invitation");
     network.restart_node(CONTROLLER);
     read_output(&mut command);
     let tokens = fs::read_to_string(&tokens_path).unwrap();

@@ -216,7 +216,7 @@ fn page_leads_from_nothing_to_a_network_and_maintains_it() {
         if step.text.contains("psql")
             && let Some(command) = step.text.trim_end().strip_suffix(" weir")
         {
-            let query = "psql --command 'SELECT name FROM enrollments' replacement";
+            let query = "psql --command 'SELECT subject FROM audit_log' replacement";
             let script = format!("createdb --owner weir replacement\n{command} replacement\n{query}");
             assert!(deployment.run_script("database", "postgres", &script).contains("ada"));
         }

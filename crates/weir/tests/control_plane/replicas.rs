@@ -62,18 +62,18 @@ impl ReplicatedNetwork {
 
     fn wait_for_table_lock(&self, is_granted: bool) {
         let query = format!(
-            "SELECT 'found' FROM pg_locks WHERE relation = 'signed_state'::regclass \
+            "SELECT 'found' FROM pg_locks WHERE relation = 'log_blocks'::regclass \
                              AND mode LIKE '%Exclusive%' AND granted = {is_granted}"
         );
         let is_found = || read_output(self.create_sql_command().args(["--command", &query])).contains("found");
-        wait_until(&format!("signed_state has a lock with granted = {is_granted}"), is_found);
+        wait_until(&format!("log_blocks has a lock with granted = {is_granted}"), is_found);
     }
 
-    /// Starts to revoke `names` on `replica`, and calls `inject_fault` between the transaction's audit entries and its
-    /// directory. Returns the admin's process.
+    /// Starts to revoke `names` on `replica`, and calls `inject_fault` while the database holds its write back.
+    /// Returns the admin's process.
     fn interrupt_write(&self, replica: &str, names: [&str; 2], inject_fault: fn(&Node)) -> Process {
         let mut session = Process::spawn(self.create_sql_command().stdin(Stdio::piped()));
-        writeln!(session.0.stdin.as_ref().unwrap(), "BEGIN; LOCK signed_state IN EXCLUSIVE MODE;").unwrap();
+        writeln!(session.0.stdin.as_ref().unwrap(), "BEGIN; LOCK log_blocks IN EXCLUSIVE MODE;").unwrap();
         self.wait_for_table_lock(true);
         let replica = self.network.get_node(replica);
         let mut command = replica.create_command(&["admin", "revoke", "--force", names[0], names[1]]);
@@ -115,18 +115,20 @@ fn replica_killed_during_a_write_loses_nothing_confirmed_and_leaves_nothing_part
     read_output(&mut second.create_command(&["admin", "revoke", "--force", "confirmed"]));
     // This admin knows only the second replica, so its command fails.
     assert!(!replicated.interrupt_write(SECOND_CONTROLLER, ["lost-a", "lost-b"], Node::kill).wait_for_exit().success());
-    assert_eq!(["confirmed", "lost-a", "lost-b"].map(|name| replicated.is_revoked(name)), [true, false, false]);
+    assert!(replicated.is_revoked("confirmed"));
 
     replicated.network.restart_node(SECOND_CONTROLLER);
     replicated.network.get_node(SECOND_CONTROLLER).wait_for_events("caught_up", 2);
     // This one repeats its command on the other replica.
     assert!(replicated.interrupt_write(CONTROLLER, ["retried-a", "retried-b"], Node::kill).wait_for_exit().success());
     assert!(["confirmed", "retried-a", "retried-b"].iter().all(|name| replicated.is_revoked(name)));
+    // The database may have received the whole statement of the command that failed.
+    assert_eq!(replicated.is_revoked("lost-a"), replicated.is_revoked("lost-b"));
     assert_echo(&mut stream, b"after the crashes");
 }
 
 #[test]
-fn replica_frozen_with_the_write_lock_does_not_delay_a_revocation() {
+fn replica_frozen_in_a_write_does_not_delay_a_revocation() {
     let replicated = ReplicatedNetwork::start();
     let mut admin = replicated.interrupt_write(CONTROLLER, ["frozen-a", "frozen-b"], Node::pause);
     replicated.check_revocation_deadline();

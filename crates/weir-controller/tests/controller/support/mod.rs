@@ -6,6 +6,7 @@ use std::{
     fs,
     net::{Ipv4Addr, SocketAddr},
     path::PathBuf,
+    process::Command,
     sync::atomic::{AtomicU8, Ordering},
     time::Duration,
 };
@@ -18,9 +19,11 @@ use weir_controller::{
     ControllerConfig, Metrics, Server,
     admin::{self, AdminArgs, AdminContext},
 };
-use weir_directory::{Directory, Identity, NodeReport, Scope, SessionSummary, StateDirectory};
+use weir_directory::{
+    Authority, Directory, Identity, LogFile, NodeReport, Role, Scope, SessionSummary, StateDirectory,
+};
 use weir_enrollment::{
-    Error,
+    Error, LogCopy,
     api::{Refusal, ReportRequest, ReportedState},
 };
 use weir_transport::{Dialer, DialerConfig};
@@ -109,6 +112,10 @@ pub async fn execute_sqlite(path: &std::path::Path, statements: &'static str) {
     pool.close().await;
 }
 
+pub fn load_authority(network: &Network) -> Authority {
+    network.get_state_directory("replica-0").load_file::<([u8; 32], Authority)>("network-key").unwrap().unwrap().1
+}
+
 pub struct Network {
     directory: TempDir,
     pub config: ControllerConfig,
@@ -138,6 +145,45 @@ impl Network {
         }
         network.apply_topology(TOPOLOGY).await.unwrap();
         network
+    }
+
+    /// Extracts the SQLite network that `release` wrote, and runs `edit` on its database. The replica is not started.
+    pub async fn extract_fixture(release: &str, edit: &'static str) -> Self {
+        let (directory, address) = (tempfile::tempdir().unwrap(), reserve_address());
+        let archive =
+            format!("{}/../weir/tests/control_plane/fixtures/{release}/sqlite.tar.gz", env!("CARGO_MANIFEST_DIR"));
+        assert!(Command::new("tar").args(["-xf", &archive]).current_dir(&directory).status().unwrap().success());
+        let config = ControllerConfig { catch_up_period: Duration::from_millis(200), ..Default::default() };
+        let network = Self { directory, config, addresses: vec![address], replicas: vec![None] };
+        fs::rename(network.get_path("controller"), network.get_path("replica-0")).unwrap();
+        let mut admin =
+            admin::AdminCredential::issue(&network.get_state_directory("replica-0"), "tester".parse().unwrap())
+                .unwrap();
+        admin.controllers = vec![address.to_string()];
+        admin.save(&network.get_path("admin")).unwrap();
+        execute_sqlite(&network.get_path("replica-0/controller.db"), edit).await;
+        network
+    }
+
+    /// Starts replica 0, and ends its catch-up although no relay polls.
+    pub async fn start_without_relays(&mut self) {
+        self.start_replica(0).await;
+        self.run_admin("skip-catch-up").await.unwrap();
+    }
+
+    /// Waits until the copy of the log on the disk of replica 0 has every block.
+    pub async fn wait_for_own_copy(&self) {
+        let state_directory = self.get_state_directory("replica-0");
+        let url = self
+            .config
+            .database
+            .clone()
+            .unwrap_or(format!("sqlite://{}", self.get_path("replica-0/controller.db").display()));
+        let pool = sqlx::AnyPool::connect(&url).await.unwrap();
+        let block_count: i64 = sqlx::query_scalar("SELECT COUNT(*) FROM log_blocks").fetch_one(&pool).await.unwrap();
+        pool.close().await;
+        let has_blocks = |file: LogFile| file.position().sequence >= block_count as u64;
+        wait_until("the copy is saved", async || LogFile::open_read_only(&state_directory).is_ok_and(has_blocks)).await;
     }
 
     pub fn get_path(&self, name: &str) -> PathBuf {
@@ -170,6 +216,10 @@ impl Network {
     /// Restarts replica 0 on a disk that holds only its key file and, if given, a database backup.
     pub async fn restore_disk(&mut self, backup: Option<&str>) {
         self.stop_replica(0).await;
+        self.restore_stopped_disk(backup).await;
+    }
+
+    pub async fn restore_stopped_disk(&mut self, backup: Option<&str>) {
         for entry in fs::read_dir(self.get_path("replica-0")).unwrap() {
             let path = entry.unwrap().path();
             if !path.ends_with("network-key")
@@ -231,9 +281,8 @@ impl Network {
 
     pub async fn enroll(&self, token: &str, directory_name: &str) -> Result<Node, Error> {
         let state_directory = self.get_state_directory(directory_name);
-        let identity = weir_enrollment::enroll(&create_dialer(), token, &state_directory).await?;
-        let directory = state_directory.load_directory(&identity)?.unwrap();
-        Ok(Node { state_directory, identity, directory })
+        weir_enrollment::enroll(&create_dialer(), token, &state_directory).await?;
+        Ok(Node::load(state_directory))
     }
 
     /// `arguments` are those of `invite`, starting with the name.
@@ -255,31 +304,53 @@ pub async fn run_command(context: &AdminContext, arguments: Vec<PathBuf>) -> Res
     Ok(String::from_utf8(output).unwrap())
 }
 
-#[derive(Debug)]
 pub struct Node {
     pub state_directory: StateDirectory,
     pub identity: Identity,
     pub directory: Directory,
+    log: LogCopy,
+}
+
+impl std::fmt::Debug for Node {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.identity.fmt(formatter)
+    }
 }
 
 impl Node {
-    /// Polls once, applies any update, and returns whether there was one.
+    pub fn load(state_directory: StateDirectory) -> Self {
+        let identity = state_directory.load_identity().unwrap().unwrap();
+        let directory = state_directory.load_directory(&identity).unwrap().unwrap();
+        Self { log: LogCopy::new(state_directory.clone()), state_directory, identity, directory }
+    }
+
+    /// Polls once, applies any update, and returns whether there was one. A relay also extends its copy of the log.
     pub async fn poll_directory(&mut self, wait: Duration) -> Result<bool, Error> {
+        let log = Some(&self.log).filter(|_| self.identity.credential().role == Role::Relay);
         let update =
-            weir_enrollment::poll_directory(&create_dialer(), &self.identity, Some(&self.directory), wait).await?;
+            weir_enrollment::poll_directory(&create_dialer(), &self.identity, Some(&self.directory), log, wait).await?;
         let Some(update) = update else { return Ok(false) };
         self.directory = Directory::apply_update(Some(&self.directory), &self.identity.chain, Scope::Full, update)?;
         Ok(true)
     }
 
-    /// Polls as a relay does until a controller confirms that the directory is the newest.
+    /// Polls until a controller confirms that the directory and any copy of the log are the newest.
     pub async fn synchronize_directory(&mut self) {
-        wait_until("the controller answers polls", async || match self.poll_directory(Duration::ZERO).await {
-            Ok(is_changed) => !is_changed,
-            Err(error) if error.is_transient() => false,
-            Err(error) => panic!("{error}"),
-        })
-        .await;
+        let is_current = async || {
+            let position = self.log.get_held_log().await.position;
+            match self.poll_directory(Duration::ZERO).await {
+                Ok(is_changed) => !is_changed && self.log.get_held_log().await.position == position,
+                Err(error) if error.is_transient() => false,
+                Err(error) => panic!("{error}"),
+            }
+        };
+        wait_until("the controller answers polls", is_current).await;
+    }
+
+    /// Deletes the copy of the log, as if the node had got its directory from other relays.
+    pub fn delete_log(&mut self) {
+        fs::remove_file(self.state_directory.path().join("control-log")).unwrap();
+        self.log = LogCopy::new(self.state_directory.clone());
     }
 
     pub async fn renew_identity(&mut self) -> Result<(), Error> {

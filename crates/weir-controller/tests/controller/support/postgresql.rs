@@ -100,13 +100,6 @@ impl PostgreSql {
         );
     }
 
-    /// Returns the network's write count and directory version.
-    pub fn query_counters(&self) -> (u64, u64) {
-        let row = self.execute_sql("SELECT write_count, directory_version FROM network");
-        let (write_count, version) = row.split_once('|').unwrap();
-        (write_count.parse().unwrap(), version.parse().unwrap())
-    }
-
     fn start_server(&self) {
         let options = format!("--options=-h {} -p {} -k ''", self.address.ip(), self.address.port());
         self.run_program("pg_ctl", &["start", "--pgdata=data", "--log=server.log", "--wait", &options]);

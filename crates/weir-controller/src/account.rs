@@ -1,0 +1,220 @@
+//! What the log holds about one name: a user with devices, a relay, a connector or an admin.
+
+use std::sync::Arc;
+
+use clap::ValueEnum;
+use imbl::{OrdMap, ordmap::DiffItem};
+use serde::{Deserialize, Serialize};
+use weir_directory::{Contents, GroupId, Name, PublicKeys, Role, UnixSeconds};
+
+pub(crate) type Accounts = OrdMap<Name, Arc<Account>>;
+
+/// The groups of an account if a restoration may have lost a change to them. No group has this id.
+pub(crate) const UNKNOWN_GROUPS: &[GroupId] = &[GroupId(0)];
+
+/// What a name belongs to. All kinds share one namespace.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ValueEnum)]
+#[serde(rename_all = "lowercase")]
+pub enum Kind {
+    #[value(aliases = ["technicians", "client", "clients"])]
+    Technician,
+    #[value(alias = "relays")]
+    Relay,
+    #[value(alias = "connectors")]
+    Connector,
+    #[value(alias = "admins")]
+    Admin,
+}
+
+impl Kind {
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Technician => "technician",
+            Self::Relay => "relay",
+            Self::Connector => "connector",
+            Self::Admin => "admin",
+        }
+    }
+
+    pub(crate) fn get_noun_phrase(self) -> String {
+        format!("{} {}", if self == Self::Admin { "an" } else { "a" }, self.as_str())
+    }
+
+    /// Returns `None` for an admin, who has no access to relays.
+    pub(crate) fn to_role(self) -> Option<Role> {
+        match self {
+            Self::Technician => Some(Role::Client),
+            Self::Relay => Some(Role::Relay),
+            Self::Connector => Some(Role::Connector),
+            Self::Admin => None,
+        }
+    }
+
+    /// Returns the kind of a relay or connector in the topology.
+    pub(crate) fn find_in_topology(contents: &Contents, name: &str) -> Option<Self> {
+        contents.relays.get(name).map(|_| Self::Relay).or(contents.connectors.get(name).map(|_| Self::Connector))
+    }
+}
+
+impl From<Role> for Kind {
+    fn from(role: Role) -> Self {
+        match role {
+            Role::Client => Self::Technician,
+            Role::Relay => Self::Relay,
+            Role::Connector => Self::Connector,
+        }
+    }
+}
+
+/// What an admin may do, from least to most.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum AdminRole {
+    /// Reads everything, and changes nothing
+    Auditor,
+    /// Also issues tokens to current technicians, and revokes technicians and their devices
+    HelpDesk,
+    /// Does everything
+    Owner,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Account {
+    pub kind: Kind,
+    /// Of an admin.
+    pub role: Option<AdminRole>,
+    /// Sorted. A revoked account keeps them for its reinstatement.
+    pub groups: Vec<GroupId>,
+    /// Of the log entry that last set `groups` for this name alone.
+    pub groups_version: u64,
+    /// Memberships that end by themselves.
+    pub grants: Vec<Grant>,
+    /// A revoked account has no device and no invitation.
+    pub is_revoked: bool,
+    pub devices: Vec<Device>,
+    pub invitations: Vec<Invitation>,
+    /// Of the log entry in which an admin last set the account, even to the same value.
+    pub version: u64,
+    /// Of the log entry that last revoked the account, or 0.
+    pub revocation_version: u64,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Grant {
+    pub group: GroupId,
+    pub expires_at: UnixSeconds,
+}
+
+/// A key pair that has enrolled.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Device {
+    pub name: Name,
+    /// Identifies the device among all that the account has ever had. Its credentials carry it.
+    pub generation: u64,
+    /// `None` if only a directory has shown the enrollment. The device's next renewal supplies them.
+    pub keys: Option<PublicKeys>,
+    /// These two are of the newest credential that the log records. Renewals of unexpired credentials are not logged.
+    pub key_index: u32,
+    pub expires_at: UnixSeconds,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Invitation {
+    /// The device that the token adds or replaces. With `None` it replaces all of them.
+    pub device: Option<Name>,
+    /// Not above the version of the log entry that issued the token.
+    pub serial_number: u64,
+    /// They replace the account's when the token is used.
+    pub groups: Option<Vec<GroupId>>,
+    pub secret_hash: [u8; 32],
+    pub expires_at: UnixSeconds,
+    /// The command that delivers the token.
+    pub command_id: i64,
+    pub seed_id: i64,
+    /// Using the token revokes the name's older credentials, even if the log lists none.
+    pub is_replacement: bool,
+    /// The generation of the device that has used the token.
+    pub used_generation: Option<u64>,
+}
+
+impl Account {
+    pub fn new(kind: Kind) -> Self {
+        Self {
+            kind,
+            role: None,
+            groups: Vec::new(),
+            groups_version: 0,
+            grants: Vec::new(),
+            is_revoked: false,
+            devices: Vec::new(),
+            invitations: Vec::new(),
+            version: 0,
+            revocation_version: 0,
+        }
+    }
+
+    pub fn get_active_kind(&self) -> Option<Kind> {
+        (!self.is_revoked).then_some(self.kind)
+    }
+
+    /// Returns the groups that its credentials have: its own, and those of its grants.
+    pub fn get_effective_groups(&self) -> Vec<GroupId> {
+        let mut groups: Vec<_> =
+            self.get_intended_groups().iter().copied().chain(self.grants.iter().map(|it| it.group)).collect();
+        groups.sort_unstable();
+        groups.dedup();
+        groups
+    }
+
+    /// Returns the groups that the account has, or without a device those that its newest token brings.
+    pub fn get_intended_groups(&self) -> &[GroupId] {
+        self.get_group_setting().0
+    }
+
+    /// Like [`Self::get_intended_groups`], with the version at which an admin set them.
+    pub fn get_group_setting(&self) -> (&[GroupId], u64) {
+        let mut tokens = self.invitations.iter().rev().filter(|_| self.devices.is_empty());
+        let setting = tokens.find_map(|it| Some((it.groups.as_deref()?, it.serial_number)));
+        setting.unwrap_or((&self.groups, self.groups_version))
+    }
+
+    /// It also replaces the groups of the unused tokens.
+    pub fn set_groups(&mut self, groups: Vec<GroupId>, version: u64) {
+        (self.groups, self.groups_version) = (groups, version);
+        self.invitations.iter_mut().for_each(|invitation| invitation.groups = None);
+    }
+
+    pub fn find_device(&self, generation: u64) -> Option<&Device> {
+        self.devices.iter().find(|device| device.generation == generation)
+    }
+
+    pub fn iter_valid_invitations(&self, now: UnixSeconds) -> impl Iterator<Item = &Invitation> {
+        self.invitations.iter().filter(move |it| it.used_generation.is_none() && it.expires_at > now)
+    }
+
+    pub fn revoke(&mut self, version: u64) {
+        let (groups, groups_version) = self.get_group_setting();
+        (self.groups, self.groups_version) = (groups.to_vec(), groups_version);
+        (self.is_revoked, self.revocation_version) = (true, version);
+        (self.devices, self.invitations, self.grants) = Default::default();
+    }
+}
+
+impl Device {
+    /// The name of a device whose token had none.
+    pub fn get_default_name() -> Name {
+        "default".parse().expect("the text is a name")
+    }
+
+    /// Creates a device that only a directory shows.
+    pub fn create_unrecorded(generation: u64, keys: Option<PublicKeys>) -> Self {
+        Self { name: Self::get_default_name(), generation, keys, key_index: 0, expires_at: 0 }
+    }
+}
+
+pub(crate) fn list_changed_names(before: &Accounts, after: &Accounts) -> Vec<Name> {
+    let get_name = |item: DiffItem<'_, '_, Name, _>| match item {
+        DiffItem::Add(name, _) | DiffItem::Remove(name, _) | DiffItem::Update { new: (name, _), .. } => name.clone(),
+    };
+    before.diff(after).map(get_name).collect()
+}

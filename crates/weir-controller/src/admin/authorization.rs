@@ -1,0 +1,64 @@
+//! Who runs a command, and what each role may do.
+
+use weir_directory::Name;
+use weir_enrollment::api::Refusal;
+
+use super::{api::AdminRequest, authentication::check_admin, certificate::AdminCertificate};
+use crate::{
+    account::{AdminRole, Kind},
+    fleet::format_variant,
+    snapshot::Snapshot,
+};
+
+/// An authenticated caller.
+#[derive(Clone, Copy)]
+pub(crate) enum Principal<'a> {
+    Certificate(&'a AdminCertificate),
+}
+
+impl Principal<'_> {
+    pub fn get_name(&self) -> &Name {
+        match self {
+            Self::Certificate(certificate) => &certificate.body.name,
+        }
+    }
+
+    /// Fails if the caller is revoked or has expired in `snapshot`, or its role does not allow `request`.
+    pub fn authorize(&self, snapshot: &Snapshot, request: &AdminRequest) -> Result<(), Refusal> {
+        let role = match self {
+            Self::Certificate(certificate) => check_admin(snapshot, certificate).map(|_| certificate.get_role())?,
+        };
+        let (required, operation) = get_required_role(snapshot, request);
+        if role >= required {
+            return Ok(());
+        }
+        let (name, role, required) = (self.get_name(), format_variant(role), format_variant(required));
+        Err(Refusal::Forbidden(format!("{name:?} has the role {role}, and {operation} needs the role {required}")))
+    }
+}
+
+/// Also returns a description of what needs the role.
+fn get_required_role(snapshot: &Snapshot, request: &AdminRequest) -> (AdminRole, &'static str) {
+    let is_technician =
+        |name: &Name| snapshot.get_account(name).and_then(|it| it.get_active_kind()) == Some(Kind::Technician);
+    match request {
+        _ if request.is_read_only() => (AdminRole::Auditor, "reading"),
+        AdminRequest::ConfirmDelivery { .. } | AdminRequest::RevokeDevice { .. } => {
+            (AdminRole::HelpDesk, "this command")
+        }
+        AdminRequest::Invite(request) => {
+            let invitees = &request.roster.invitees;
+            match invitees.iter().all(|invitee| invitee.groups.is_empty() && is_technician(&invitee.name)) {
+                true => (AdminRole::HelpDesk, "issuing a token"),
+                false => (AdminRole::Owner, "setting groups, or inviting anyone but a current technician,"),
+            }
+        }
+        AdminRequest::Revoke { names, .. } => {
+            match names.iter().all(|name| snapshot.get_account(name).is_some_and(|it| it.kind == Kind::Technician)) {
+                true => (AdminRole::HelpDesk, "revoking a technician"),
+                false => (AdminRole::Owner, "revoking anyone but a known technician"),
+            }
+        }
+        _ => (AdminRole::Owner, "this command"),
+    }
+}

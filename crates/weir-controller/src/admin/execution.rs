@@ -1,0 +1,279 @@
+//! The command layer under every admin interface. A command is one entry of the log, or has no effect.
+
+use weir_directory::{SigningKey, decode, encode};
+use weir_enrollment::{api::Refusal, get_unix_seconds};
+
+use super::{
+    api::{
+        AdminReply, AdminRequest, Approval, Change, IdentityState, Invitee, RecoveryReply, RequestOptions,
+        compute_preview_digest,
+    },
+    authorization::Principal,
+};
+use crate::{
+    audit::EntryScan,
+    config::check_lifetime,
+    controller::Controller,
+    error::{Error, refuse_input},
+    invitation::Terms,
+    recovery::UntrustedCopies,
+    token_seeds::{TokenSeeds, delete_seeds},
+    topology::Topology,
+    transaction::{Transaction, WriteMode},
+};
+
+/// One attempt of a request.
+pub(crate) struct Command<'a> {
+    pub principal: Principal<'a>,
+    pub options: RequestOptions,
+    /// The log's, from before the caller's TLS handshake. See [`Transaction::check_order`].
+    pub start_version: u64,
+}
+
+pub(crate) struct Outcome {
+    pub reply: AdminReply,
+    /// False if the command has made a change that none of the enrolled relays holds yet.
+    pub is_replicated: bool,
+}
+
+/// What a write needs from outside the snapshot.
+#[derive(Default)]
+struct Inputs<'a> {
+    topology: Option<Topology<'a>>,
+    terms: Option<Terms>,
+    untrusted_copies: Option<UntrustedCopies>,
+    backup: Vec<u8>,
+}
+
+impl Controller {
+    /// The controller has caught up.
+    pub(crate) async fn execute_command(
+        &self,
+        command: &Command<'_>,
+        request: &AdminRequest,
+    ) -> Result<Outcome, Error> {
+        command.principal.authorize(&self.get_snapshot(), request)?;
+        if let Some(reply) = self.answer_query(request).await? {
+            return Ok(Outcome { reply, is_replicated: true });
+        }
+        if let AdminRequest::ConfirmDelivery { command_id } = request {
+            self.confirm_delivery(command, *command_id).await?;
+            return Ok(Outcome { reply: AdminReply::Done, is_replicated: true });
+        }
+        let inputs = self.prepare_inputs(command, request).await?;
+        let result = self.commit_command(command, request, &inputs).await;
+        // After any other error the entry may have committed, and a repetition then needs the seed.
+        if let Some(Terms { command_id: Some(command_id), seeds, .. }) = &inputs.terms
+            && matches!(result, Ok(_) | Err(Error::Refused(_)))
+            && self.get_snapshot().deliveries.get(command_id).is_none_or(|it| !it.seed_ids.contains(&seeds.own_id))
+        {
+            let _ = delete_seeds(&self.database, &[seeds.own_id]).await;
+        }
+        let (reply, has_written) = result?;
+        if matches!(request, AdminRequest::RotateKey | AdminRequest::RetireKeys { .. }) {
+            self.flush_key_file().await.map_err(describe_unsaved_key)?;
+        }
+        let snapshot = self.get_snapshot();
+        let is_replicated = !has_written
+            || self.poll_contacts.wait_for_relay(snapshot.version(), snapshot.directory.version()).await
+            || snapshot.directory.enrolled_relays().next().is_none();
+        Ok(Outcome { reply, is_replicated })
+    }
+
+    async fn prepare_inputs<'a>(&self, command: &Command<'_>, request: &'a AdminRequest) -> Result<Inputs<'a>, Error> {
+        let (mut inputs, command_id) = (Inputs::default(), command.options.command_id);
+        match request {
+            AdminRequest::Apply { topology, .. } => inputs.topology = Some(Topology::parse(topology)?),
+            AdminRequest::Invite(request) => {
+                inputs.terms = Some(self.create_terms(request.lifetime, command_id).await?)
+            }
+            AdminRequest::Sync { request: sync, .. } => {
+                let command_id = command_id.filter(|_| !request.is_read_only());
+                inputs.terms = Some(self.create_terms(sync.lifetime, command_id).await?);
+            }
+            AdminRequest::Recover { .. } => inputs.untrusted_copies = Some(self.list_untrusted_copies().await),
+            AdminRequest::RetireKeys { allow_unrenewed: false } => self.check_all_renewed().await?,
+            AdminRequest::Backup if self.database.is_sqlite => {
+                inputs.backup = self.database.create_backup(&self.state_directory).await?;
+            }
+            AdminRequest::Backup => return Err(refuse_input(None, "the database is PostgreSQL; use pg_dump").into()),
+            _ => {}
+        }
+        Ok(inputs)
+    }
+
+    async fn create_terms(
+        &self,
+        lifetime: Option<std::time::Duration>,
+        command_id: Option<i64>,
+    ) -> Result<Terms, Error> {
+        let lifetime = lifetime.unwrap_or(self.config.token_lifetime);
+        check_lifetime("the token lifetime", lifetime).map_err(Refusal::InvalidRequest)?;
+        let expires_at = get_unix_seconds() + lifetime.as_secs();
+        let seeds = match command_id {
+            Some(_) => TokenSeeds::create_and_load(&self.database, expires_at).await?,
+            None => TokenSeeds::create_unsaved(),
+        };
+        Ok(Terms { command_id, expires_at, seeds })
+    }
+
+    /// Also returns whether the command has an entry. A repetition gets the reply that the entry holds.
+    async fn commit_command(
+        &self,
+        command: &Command<'_>,
+        request: &AdminRequest,
+        inputs: &Inputs<'_>,
+    ) -> Result<(AdminReply, bool), Error> {
+        let command_id = command.options.command_id.filter(|_| !matches!(request, AdminRequest::Backup));
+        let run_command = |transaction: &mut Transaction<'_>| {
+            command.principal.authorize(transaction.base, request)?;
+            if let Some(&sequence) = command_id.and_then(|id| transaction.base.commands.get(&id)) {
+                return Ok(Err(sequence));
+            }
+            let mut reply = transaction.run_request(request, command.options, inputs)?;
+            let has_changes = transaction.has_changes();
+            if has_changes {
+                transaction.check_order(command.start_version)?;
+                let secrets: Vec<_> = reply.get_tokens().iter_mut().map(|it| std::mem::take(&mut it.token)).collect();
+                transaction.entry.replies.push(command_id.map(|id| (id, encode(&reply))).unwrap_or_default());
+                reply.get_tokens().iter_mut().zip(secrets).for_each(|(issued, token)| issued.token = token);
+            }
+            Ok(Ok((reply, has_changes)))
+        };
+        let (result, snapshot) =
+            self.write(command.principal.get_name().as_str(), WriteMode::Command, run_command).await?;
+        let sequence = match result {
+            Ok(result) => return Ok(result),
+            Err(sequence) => sequence,
+        };
+        let entries = EntryScan::new(self, &snapshot, sequence).load_entries().await?.unwrap_or_default();
+        let stored = entries.first().and_then(|entry| decode::<AdminReply>(&entry.replies.first()?.1));
+        let mut reply = stored.ok_or(Error::MalformedRecord("reply"))?;
+        if let Some(Terms { command_id: Some(command_id), seeds, .. }) = &inputs.terms {
+            snapshot.repeat_tokens(reply.get_tokens(), *command_id, seeds)?;
+        }
+        Ok((reply, true))
+    }
+
+    /// Records that the caller of the command `command_id` holds its tokens.
+    async fn confirm_delivery(&self, command: &Command<'_>, command_id: i64) -> Result<(), Error> {
+        let end_delivery = |transaction: &mut Transaction<'_>| {
+            let Some(delivery) = transaction.base.deliveries.get(&command_id) else { return Ok(Vec::new()) };
+            transaction.entry.deliveries.push((command_id, None));
+            Ok(delivery.seed_ids.clone())
+        };
+        let (seed_ids, _) = self.write(command.principal.get_name().as_str(), WriteMode::Command, end_delivery).await?;
+        delete_seeds(&self.database, &seed_ids).await
+    }
+
+    async fn check_all_renewed(&self) -> Result<(), Error> {
+        let snapshot = self.get_snapshot();
+        let mut unrenewed = self.load_inventory(None).await?.list_devices(None);
+        unrenewed.retain(|device| {
+            matches!(device.state, IdentityState::Enrolled | IdentityState::Unknown)
+                && device.key_index != Some(snapshot.authority.chain().newest_index())
+        });
+        let mut reasons = Vec::from_iter(unrenewed.first().map(|example| format!(
+            "credentials signed by an older key: {}, among them {:?}; --force cuts nodes off until they renew, and admins for good",
+            unrenewed.len(),
+            example.name
+        )));
+        let incomplete_at = snapshot.marks.incomplete_at;
+        if incomplete_at > 0 && get_unix_seconds() < incomplete_at + self.config.credential_lifetime.as_secs() {
+            let reason = "the database was restored less than one credential lifetime ago, and may not list every \
+                          credential signed by an older key; --force locks their holders out until they enroll again";
+            reasons.push(reason.into());
+        }
+        if reasons.is_empty() { Ok(()) } else { Err(refuse_input(None, reasons.join("; also, ")).into()) }
+    }
+}
+
+/// The refusal is final, because another replica would repeat the change.
+fn describe_unsaved_key(error: Error) -> Error {
+    let message = format!(
+        "the signing keys have changed, but `network-key` is not up to date: {error}; the controller repeats the write \
+         each second, so repair its disk and back the file up once `weir admin status` no longer lists it"
+    );
+    refuse_input(None, message).into()
+}
+
+impl Transaction<'_> {
+    fn run_request(
+        &mut self,
+        request: &AdminRequest,
+        options: RequestOptions,
+        inputs: &Inputs<'_>,
+    ) -> Result<AdminReply, Refusal> {
+        match (request, inputs) {
+            (AdminRequest::Apply { approval, .. }, Inputs { topology: Some(topology), .. }) => {
+                let losses = self.find_losses(topology);
+                let changes = self.apply_topology(topology)?;
+                let is_previewed = options.preview_digest.is_none_or(|it| it == compute_preview_digest(&changes));
+                let is_applied = approval.allows(&losses) && (is_previewed || changes.is_empty());
+                if !is_applied {
+                    self.discard_changes();
+                }
+                return Ok(AdminReply::Changes { changes, losses, is_applied });
+            }
+            (AdminRequest::Invite(request), Inputs { terms: Some(terms), .. }) => {
+                return self.invite(request, terms).map(AdminReply::Invited);
+            }
+            (AdminRequest::Sync { request, approval }, Inputs { terms: Some(terms), .. }) => {
+                return self.sync_staff(request, terms, |changes| approval.allows(changes)).map(AdminReply::Synced);
+            }
+            (AdminRequest::Recover { approval }, Inputs { untrusted_copies: Some(copies), .. }) => {
+                return Ok(AdminReply::Recovery(self.recover(copies, approval)));
+            }
+            (AdminRequest::AddAdmin { name, role, key }, _) => {
+                return self.add_admin(name, *role, *key).map(AdminReply::Certificate);
+            }
+            (AdminRequest::Backup, Inputs { backup, .. }) => {
+                self.record_audit("backup", "", "");
+                return Ok(AdminReply::Backup(backup.clone()));
+            }
+            (AdminRequest::SetGroups { name, groups }, _) => {
+                self.set_groups(&Invitee { name: name.clone(), groups: groups.clone(), line: None })?;
+            }
+            (AdminRequest::SetGrant { name, group, duration }, _) => {
+                duration
+                    .map_or(Ok(()), |it| check_lifetime("the grant's duration", it))
+                    .map_err(Refusal::InvalidRequest)?;
+                self.set_grant(name, group, duration.map(|duration| self.now + duration.as_secs()))?;
+            }
+            (AdminRequest::Revoke { names, allow_unknown }, _) => {
+                names.iter().try_for_each(|name| self.revoke(name, *allow_unknown))?;
+            }
+            (AdminRequest::RevokeDevice { name, device }, _) => self.revoke_device(name, device)?,
+            (AdminRequest::RotateKey, _) => {
+                self.authority.rotate_key(SigningKey::generate(&mut rand::rng()));
+                self.record_key_change("rotate-key");
+            }
+            (AdminRequest::RetireKeys { .. }, _) => {
+                self.authority.oldest_key_index = self.authority.chain().newest_index();
+                self.record_key_change("retire-keys");
+            }
+            _ => return Err(refuse_input(None, "this interface does not offer the request")),
+        }
+        Ok(AdminReply::Done)
+    }
+
+    fn recover(&mut self, copies: &UntrustedCopies, approval: &Approval<Vec<Change>>) -> RecoveryReply {
+        self.merge_untrusted_copies(copies);
+        let changes = self.describe_changes();
+        let is_applied = approval.allows(&changes);
+        if !is_applied {
+            self.discard_changes();
+        }
+        let report = self.entry.recoveries.first().filter(|_| is_applied).or(self.base.recovery.as_deref()).cloned();
+        let mut untrusted_sources: Vec<_> = copies.iter_sources().cloned().collect();
+        untrusted_sources.sort_unstable();
+        untrusted_sources.dedup();
+        RecoveryReply { report, untrusted_sources, changes, is_applied }
+    }
+
+    fn record_key_change(&mut self, action: &str) {
+        let (oldest, newest) = (self.authority.oldest_key_index, self.authority.chain().newest_index());
+        self.record_audit(action, "", format!("accepted keys: {oldest} to {newest}"));
+        self.require_signature();
+    }
+}

@@ -1,0 +1,143 @@
+//! An entry of the log: what one command changed, as typed records.
+//!
+//! A later release may append fields to a record's value, and add records. A replica stops at a critical one that it
+//! does not know.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use weir_directory::{Name, Record, UnixSeconds, Update, decode_prefix, encode};
+
+use crate::{account::Account, error::Error};
+
+#[derive(Default)]
+pub(crate) struct LogEntry {
+    /// Rises with each entry, and is at least the Unix time in milliseconds.
+    pub version: u64,
+    /// `None` removes the account.
+    pub accounts: Vec<(Name, Option<Arc<Account>>)>,
+    /// The new directory, as the changes to the previous one.
+    pub directory: Vec<Update>,
+    pub audit: Vec<AuditEntry>,
+    pub marks: Vec<Marks>,
+    /// By command id. `None` records that the command's caller has saved its tokens.
+    pub deliveries: Vec<(i64, Option<Delivery>)>,
+    /// The id of an admin's command and its encoded reply, with which a repetition is answered.
+    pub replies: Vec<(i64, Vec<u8>)>,
+    /// The hashes of the blocks and directories of other branches whose changes this entry includes. A block's comes
+    /// with the number of blocks that its branch shares with this log.
+    pub merged_hashes: Vec<([u8; 32], u64)>,
+    pub recoveries: Vec<Recovery>,
+}
+
+/// Lists each field of [`LogEntry`] with the kind of its records.
+macro_rules! for_each_field {
+    ($operation:ident) => {
+        $operation!(accounts 0, directory 1, audit 2, marks 3, deliveries 4, replies 5, merged_hashes 6, recoveries 7)
+    };
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct AuditEntry {
+    pub sequence: u64,
+    pub recorded_at: UnixSeconds,
+    pub actor: String,
+    pub action: String,
+    pub subject: String,
+    pub detail: String,
+}
+
+/// When events that concern the whole network last occurred, or 0.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Marks {
+    /// Of the entry of an `apply`, even one that changed nothing.
+    pub topology_version: u64,
+    /// Of the entry of a `sync`, even one that changed nothing.
+    pub staff_version: u64,
+    /// The database was found to be behind, so it may lack renewals.
+    pub restored_at: UnixSeconds,
+    /// The log continued although it may lack entries.
+    pub incomplete_at: UnixSeconds,
+    pub import: Import,
+}
+
+/// What the log's first entry took from an earlier release.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Import {
+    /// Credentials of a lower generation may be from that release. It is 0 if the network began with the log.
+    pub version: u64,
+    pub imported_at: UnixSeconds,
+    /// In seconds, for the admin certificates of that release, which have no expiry. 0 if its database was lost.
+    pub admin_lifetime: u64,
+    /// The name and generation of each admin, and the expiry that the release had stored, or 0.
+    pub admin_expiries: Vec<(Name, u64, UnixSeconds)>,
+    /// Version 0.1.0 retired the keys below this index, which did not apply to admins.
+    pub exempt_key_index: u32,
+    /// The result of checking that release's audit log.
+    pub untagged_count: u64,
+    pub altered: Vec<u64>,
+}
+
+/// The tokens of a command that its caller may not have saved.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Delivery {
+    /// Until then, no other command delivers them.
+    pub leased_until: UnixSeconds,
+    pub seed_ids: Vec<i64>,
+}
+
+/// The outcome of a restoration.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Recovery {
+    pub recorded_at: UnixSeconds,
+    pub restored: Vec<String>,
+    pub not_restored: Vec<String>,
+}
+
+impl LogEntry {
+    pub fn encode(&self) -> Vec<u8> {
+        fn create_record(kind: u16, value: &impl Serialize) -> Record {
+            Record { kind, is_critical: true, key: Box::default(), value: Some(encode(value).into()) }
+        }
+        let mut records = Vec::new();
+        macro_rules! append { ($($field:ident $kind:literal),*) => {
+            $(records.extend(self.$field.iter().map(|value| create_record($kind, value)));)*
+        } }
+        for_each_field!(append);
+        encode(&(self.version, records))
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, Error> {
+        fn parse_value<T: DeserializeOwned>(bytes: Option<&[u8]>) -> Result<T, Error> {
+            bytes.and_then(decode_prefix).ok_or(Error::MalformedRecord("log entry"))
+        }
+        let (version, records): (u64, Vec<Record>) = parse_value(Some(bytes))?;
+        let mut entry = Self { version, ..Self::default() };
+        for record in records {
+            macro_rules! push { ($($field:ident $kind:literal),*) => {
+                match record.kind {
+                    $($kind => entry.$field.push(parse_value(record.value.as_deref())?),)*
+                    _ => record.check_ignorable()?,
+                }
+            } }
+            for_each_field!(push);
+        }
+        Ok(entry)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn appended_fields_and_unknown_records_are_skipped_unless_they_are_critical() {
+        let marks = Marks { staff_version: 7, ..Marks::default() };
+        let create_record =
+            |kind, is_critical| Record { kind, is_critical, key: [].into(), value: Some(encode(&(&marks, 9)).into()) };
+        let decode_records = |records: &[Record]| LogEntry::decode(&encode(&(1u64, records, "a later field")));
+        let entry = decode_records(&[create_record(3, true), create_record(99, false)]).unwrap();
+        assert_eq!(entry.marks, std::slice::from_ref(&marks));
+        assert!(decode_records(&[create_record(99, true)]).err().unwrap().to_string().contains("upgrade"));
+    }
+}
