@@ -95,7 +95,6 @@ async fn main() {
         "--user user-0@corp.example --csv",
         "--user user-0@corp.example --service service-1000 --csv",
         "--service service-0",
-        "--since 2m --csv",
     ] {
         let started_at = Instant::now();
         let row_count = network.run_admin(&format!("access {options}")).await.unwrap().lines().count() - 1;
