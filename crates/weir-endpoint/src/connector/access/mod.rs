@@ -24,7 +24,7 @@ use weir_transport::Dialer;
 use self::spool::Spool;
 
 const SPOOL_DIRECTORY: &str = "access-spool";
-/// About 2.5 million streams, which is 20 minutes at 2,000 a second.
+/// About 2 million streams, which is a quarter of an hour at 2,000 a second.
 const MAX_SPOOL_SIZE: u64 = 512 << 20;
 /// What may wait in memory for the disk.
 const MAX_QUEUE_LENGTH: usize = 100_000;

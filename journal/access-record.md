@@ -1,0 +1,21 @@
+# One access record
+
+**Problem.** An auditor had to merge 18 connectors' logs. The record must take 2,000 opens a second, answer for one user among 10 million rows within 1 s, never delay a stream, and never hide a loss.
+
+Only the chosen design was built and measured. docs/access-record.md has its figures.
+
+| Decision | Alternative | Reason |
+|---|---|---|
+| One row for each stream, which its end updates | A row for each event, joined by the query | Half the rows, and any order of arrival gives the same result, also across an upgrade |
+| The key is the connector's session token and the stream's index | The `stream_id` of the logs | The client chooses that, and could overwrite its own earlier rows |
+| Sequence numbers for each process, which a dropped entry keeps | A counter of drops | The same comparison finds a full spool, a damaged file and a restored database |
+| A batch at least every 20 s, and a final one | Only when there are entries | Silence and a crash would otherwise look like no access |
+| Files that never change | An appended log | Two processes share the directory during an upgrade, and need no lock or recovery of a torn tail |
+| A full spool drops the newest entries | The oldest | A whole process's files could vanish before the controller knew of it |
+| A second SQLite file | The controller's database | A batch holds the write lock for 0.3 s of each second, and `backup` reads the whole file into memory |
+
+Filling 10 million rows took 933 s on SQLite and 403 s on PostgreSQL, on a busy machine.
+
+**Missed.** An export of the busiest user, with 3% of all rows, takes 4 to 5 s. On PostgreSQL that user's rows for one rare service take 2 s, because the query is forced onto the user's index. An index that also has the service is the next thing to try.
+
+**Found on the way.** A successor that failed before it took over would have looked like a crashed connector, so it writes nothing until then. One client's refused opens can fill the spool during an outage of the controllers, which then shows as a gap for everyone.
