@@ -41,6 +41,29 @@ impl Impairment {
     pub fn is_degraded(&self) -> bool {
         self.estimate_delay() >= DEGRADED_DELAY
     }
+
+    /// Returns what is left beside alternatives that have a delay of `normal`. Their own delays vary about as much, so
+    /// delay and loss count only above `threshold`.
+    pub fn subtract_normal(self, normal: Duration, threshold: Duration) -> Self {
+        if (Self { saturated_kbit_s: None, ..self }).estimate_delay() <= threshold {
+            return Self { extra_delay_ms: 0, loss_permille: 0, ..self };
+        }
+        let normal_ms = normal.as_millis().try_into().unwrap_or(u16::MAX);
+        Self { extra_delay_ms: self.extra_delay_ms.saturating_sub(normal_ms), ..self }
+    }
+}
+
+/// Returns the jitter that more than half of the relays have. No minority can raise it.
+pub fn estimate_normal_jitter(statuses: &StatusTable) -> Duration {
+    find_lower_median(select_relay_bodies(statuses).map(|body| Duration::from_millis(body.jitter_ms.into())).collect())
+}
+
+fn select_relay_bodies(statuses: &StatusTable) -> impl Iterator<Item = &RelayStatus> {
+    statuses.iter().filter_map(|status| if let StatusBody::Relay(body) = &status.body { Some(body) } else { None })
+}
+
+fn find_lower_median(mut delays: Vec<Duration>) -> Duration {
+    delays.len().checked_sub(1).map_or(Duration::ZERO, |last_index| *delays.select_nth_unstable(last_index / 2).1)
 }
 
 /// A relay's report of its link to another relay.
@@ -56,6 +79,8 @@ pub struct HealthView<'a> {
     statuses: &'a StatusTable,
     /// The relays that their neighbors agree on, with the two reports that show it. The second has the lower delay.
     confirmed: BTreeMap<&'a Name, [Report<'a>; 2]>,
+    /// For each reported connector, the delay that more than half of its relays report.
+    connector_delays: BTreeMap<&'a Name, Duration>,
 }
 
 impl<'a> HealthView<'a> {
@@ -72,8 +97,15 @@ impl<'a> HealthView<'a> {
                 }
             }
         }
+        let estimate_common_delay = |connector: &Name| {
+            let attached = select_relay_bodies(statuses).filter(|body| body.connector_rtts.contains_key(connector));
+            let delays = attached.map(|body| body.degraded_links.get(connector).map(Impairment::estimate_delay));
+            find_lower_median(delays.map(Option::unwrap_or_default).collect())
+        };
+        let connectors = reports.keys().filter(|peer| directory.get_relay_region(peer).is_none());
+        let connector_delays = connectors.map(|&connector| (connector, estimate_common_delay(connector))).collect();
         let confirm = |(relay, reports)| Some((relay, select_independent_reports(directory, relay, reports)?));
-        Self { statuses, confirmed: reports.into_iter().filter_map(confirm).collect() }
+        Self { statuses, confirmed: reports.into_iter().filter_map(confirm).collect(), connector_delays }
     }
 
     /// Returns the extra delay of a path through `relay`, by its own status or by its neighbors'. Zero if healthy.
@@ -87,7 +119,17 @@ impl<'a> HealthView<'a> {
     pub fn estimate_link_delay(&self, first: &Name, second: &Name) -> Duration {
         let get_delay = |reporter, peer| Some(self.get_body(reporter)?.degraded_links.get(peer)?.estimate_delay());
         let Some(delay) = get_delay(first, second).max(get_delay(second, first)) else { return Duration::ZERO };
+        // Every path to a slow connector has its delay, and the reports of it differ by chance.
+        let common_delay = self.connector_delays.get(first).max(self.connector_delays.get(second));
+        if common_delay.is_some_and(|&common_delay| delay <= 2 * common_delay) {
+            return Duration::ZERO;
+        }
         delay.saturating_sub(self.estimate_relay_delay(first) + self.estimate_relay_delay(second))
+    }
+
+    /// Returns the jitter that no choice of relays avoids: that of most relays, or that of a connector.
+    pub fn estimate_common_jitter(&self) -> Duration {
+        self.connector_delays.values().copied().fold(estimate_normal_jitter(self.statuses), Duration::max)
     }
 
     pub fn is_relay_degraded(&self, relay: &Name) -> bool {

@@ -34,7 +34,9 @@ pub struct RelayStatus {
     pub connector_rtts: BTreeMap<Name, u32>,
     /// The connectors whose last link to this relay has failed.
     pub lost_connectors: BTreeMap<Name, ConnectorLoss>,
-    /// What all paths through the relay suffer, as far as it can tell.
+    /// The highest recent RTT above the normal one, on most of its nearest links.
+    pub jitter_ms: u16,
+    /// What all paths through the relay suffer, as far as it can tell, and those through other relays do not.
     pub impairment: Impairment,
     /// The worst of its links to relays and connectors. Healthy links are not listed.
     pub degraded_links: BTreeMap<Name, Impairment>,

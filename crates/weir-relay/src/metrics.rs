@@ -53,6 +53,8 @@ pub(crate) async fn collect_metrics(relay: &Relay) -> Registry {
         "1 while the relay finds itself degraded",
         relay.shared.get_impairment().is_degraded(),
     );
+    let extra_delay_ms = relay.shared.get_measured_impairment().extra_delay_ms;
+    metrics.add_gauge("extra_delay_milliseconds", "The p95 of the extra RTT on most near links", extra_delay_ms);
     let degraded_link_count = find_maximum(|it| it.degraded_link_count);
     metrics.add_gauge("degraded_links", "Relays and connectors whose link is slow, lossy or full", degraded_link_count);
     let attachment_count = find_maximum(|it| it.known_attachment_count);

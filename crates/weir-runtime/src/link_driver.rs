@@ -674,6 +674,9 @@ impl LinkDriver {
             node.links().handle_refusal(link, retry_after_ms.into());
         } else {
             node.links().handle_failure(now, link, connection);
+            if tokio::net::TcpSocket::new_v4().is_err() {
+                node.handle_descriptor_shortage(now);
+            }
         }
         node.process_link_events(now);
     }

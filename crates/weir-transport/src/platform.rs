@@ -129,6 +129,12 @@ pub fn get_segment_counts(socket: &Socket) -> io::Result<SegmentCounts> {
     system::get_segment_counts(&SockRef::from(socket.tcp_stream()))
 }
 
+/// Returns the kernel's RTT estimate, which leaves out the time that this process has waited for a CPU. Only Linux has
+/// this query.
+pub fn get_kernel_rtt(socket: SockRef<'_>) -> io::Result<std::time::Duration> {
+    system::get_kernel_rtt(&socket)
+}
+
 /// Returns the free pages of glibc's heap to the kernel. Does nothing with another C library.
 pub fn trim_heap() {
     #[cfg(all(target_os = "linux", target_env = "gnu"))]
@@ -238,6 +244,10 @@ mod system {
         Ok(unsafe { std::mem::transmute::<[u32; WORD_COUNT], libc::tcp_info>(words) })
     }
 
+    pub fn get_kernel_rtt(socket: &SockRef<'_>) -> io::Result<std::time::Duration> {
+        Ok(std::time::Duration::from_micros(get_tcp_info(socket)?.tcpi_rtt.into()))
+    }
+
     pub fn get_segment_counts(socket: &SockRef<'_>) -> io::Result<SegmentCounts> {
         let info = get_tcp_info(socket)?;
         Ok(SegmentCounts {
@@ -271,6 +281,10 @@ mod system {
 
     pub fn set_congestion_control(_: &SockRef<'_>, _: Option<&str>) -> io::Result<()> {
         Ok(())
+    }
+
+    pub fn get_kernel_rtt(_: &SockRef<'_>) -> io::Result<std::time::Duration> {
+        Err(io::ErrorKind::Unsupported.into())
     }
 
     pub fn get_segment_counts(_: &SockRef<'_>) -> io::Result<SegmentCounts> {

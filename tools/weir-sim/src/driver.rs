@@ -169,6 +169,13 @@ impl Simulation {
     fn start_dial(&mut self, worker: usize, link: LinkId, connection: Connection, dial: &Dial) -> Result<(), Failure> {
         tracing::debug!(event = "dial", relay = %dial.relay, ?connection);
         let host = self.workers[worker].host;
+        if self.socket_limits.get(&host).is_some_and(|&limit| self.count_sockets(host) >= limit) {
+            let (now, machine) = (self.clock.now, &mut self.workers[worker].machine);
+            with_node!(*machine, node => node.links().handle_failure(now, link, connection));
+            with_node!(*machine, node => node.handle_descriptor_shortage(now));
+            with_node!(*machine, node => node.process_link_events(now));
+            return Ok(());
+        }
         let relay = self.topology.find_host(&dial.relay).expect("the directory lists only hosts of the topology");
         let socket = self.create_connection(
             host,

@@ -162,7 +162,11 @@ impl Client {
         let rtt = self.links.get(state.link).and_then(|link| link.min_rtt()).unwrap_or(UNKNOWN_RTT);
         // A bypass may have met the relay that it was to avoid, which says nothing about the others.
         if !self.engine.sessions[state.session].subflows.iter().any(|it| it.is_suspect() || it.is_intermittent(now)) {
-            self.attempts.record_delay(now, now - (state.stage_started_at + 2 * rtt + path_rtt), &mut self.rng);
+            self.attempts.record_delay(
+                now,
+                now - (state.stage_started_at + 2 * rtt + path_rtt + self.jitter.margin()),
+                &mut self.rng,
+            );
         }
         let Stage::Handshaking(initiator) = std::mem::replace(&mut state.stage, Stage::AwaitingPath) else {
             unreachable!()
@@ -324,7 +328,7 @@ impl Client {
             return true;
         }
         let (Some(path_time), Some(link)) = (path_time, self.links.get(state.link)) else { return false };
-        let expected_time = link.rtt() + path_time + STALL_MARGIN.max(link.rtt());
+        let expected_time = link.rtt() + path_time + STALL_MARGIN.max(link.rtt()) + self.jitter.margin();
         now - state.stage_started_at > expected_time * (1 << self.timeout_exponent) + 2 * self.attempts.get_delay(now)
     }
 
@@ -341,7 +345,10 @@ impl Client {
         let state = self.circuits.get(key)?;
         let link = self.links.get(state.link)?;
         if now - state.stage_started_at
-            <= HOP_TIMEOUT * (1 << self.timeout_exponent) + link.rtt() * 3 + self.attempts.get_delay(now)
+            <= HOP_TIMEOUT * (1 << self.timeout_exponent)
+                + link.rtt() * 3
+                + self.jitter.margin()
+                + self.attempts.get_delay(now)
         {
             return None;
         }

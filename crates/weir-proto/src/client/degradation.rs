@@ -67,7 +67,8 @@ impl Client {
         let path_rtt = state.path.as_ref().map_or(Duration::ZERO, |path| path.estimated_rtt);
         subflow.is_intermittent(now)
             || state.stalled_at.is_some_and(|time| now - time < LATENESS_MEMORY)
-            || subflow.rtt() > 2 * (self.estimate_access_rtt(state.link) + path_rtt) + MAX_RTT_EXCESS
+            || subflow.rtt()
+                > 2 * (self.estimate_access_rtt(state.link) + path_rtt) + MAX_RTT_EXCESS + self.jitter.margin()
     }
 
     /// Whether a session in use has a degraded subflow and no healthy one. A queue at the site's link or at a CPU slows

@@ -276,7 +276,7 @@ impl Client {
         // The count of failures includes those of a relay's absence, which say nothing about how long it will be busy.
         let max_delay =
             if is_urgent && teardown.reason == Reason::Busy { longest.min(4 * retry_after) } else { longest };
-        let first = Duration::from_millis(first);
+        let first = Duration::from_millis(first) + self.jitter.margin() / 2;
         state.backoff.record_failure(now, first, max_delay.max(first), &mut self.rng);
         // An urgent build goes on elsewhere, since the health table has the node that refused.
         let immediate_count = if teardown.reason == Reason::BufferLimit { LAST_RELAY_ATTEMPT_COUNT } else { 1 };

@@ -10,6 +10,7 @@ mod entries;
 mod failures;
 mod health;
 mod inspect;
+mod jitter;
 mod lookups;
 mod moves;
 mod observations;
@@ -40,6 +41,7 @@ use self::{
     failures::add_transit_time,
     health::{HealthTable, Observation, Symptom},
     inspect::Ping,
+    jitter::JitterEstimator,
     lookups::Lookups,
     observations::RelayReports,
     poll_timer::PollTimer,
@@ -132,12 +134,15 @@ pub struct Client {
     timeout_exponent: u32,
     health: HealthTable,
     attempts: AttemptBudget,
+    jitter: JitterEstimator,
     poll_timer: PollTimer,
     pings: Vec<Ping>,
     sample_replies: Vec<SampleReply>,
     subflow_statistics: SubflowStatistics,
     tick_at: Instant,
     advanced_at: Instant,
+    /// The latest time for the next call of `advance`, unless this process is stopped.
+    due_at: Instant,
     /// When this process last continued after a suspension, or replaced a credential that had no link.
     resumed_at: Instant,
 }
@@ -192,12 +197,14 @@ impl Client {
             timeout_exponent: 0,
             health: HealthTable::default(),
             attempts: AttemptBudget::default(),
+            jitter: JitterEstimator::default(),
             poll_timer: PollTimer::default(),
             pings: Vec::new(),
             sample_replies: Vec::new(),
             subflow_statistics: SubflowStatistics::default(),
             tick_at: Instant::ZERO,
             advanced_at: Instant::ZERO,
+            due_at: Instant::NEVER,
             resumed_at: Instant::ZERO,
             config,
         }
@@ -246,11 +253,23 @@ impl Client {
         }
     }
 
+    fn get_timer_deadline(&self) -> Instant {
+        self.tick_at.min(self.links.next_deadline())
+    }
+
+    fn update_margin(&mut self, now: Instant) {
+        if self.jitter.update_margin(now) {
+            self.wake_all_sessions(now);
+        }
+        self.links.set_reply_margin(self.jitter.margin());
+    }
+
     fn run_tick(&mut self, now: Instant) {
         self.apply_directory(now);
         self.offline_sites.retain(|_, until| now < *until);
         self.statuses.remove_expired(crate::gossip::get_uptime(now));
         self.health.remove_expired(now);
+        self.update_margin(now);
         self.update_heartbeats(now);
         self.record_session_use(now);
         let entries_due_at = self.maintain_entries(now);
@@ -340,6 +359,8 @@ impl Node for Client {
 
     fn advance(&mut self, now: Instant) -> bool {
         self.detect_suspension(now);
+        // A deadline may have been canceled since the last call, or have been set in the past.
+        self.jitter.record_lateness(now, now - self.due_at.max(self.get_timer_deadline()));
         self.links.handle_timeout(now);
         self.process_link_events(now);
         self.engine.handle_timeout(now);
@@ -361,6 +382,7 @@ impl Node for Client {
         }
         self.send_queries(now);
         self.process_link_events(now);
+        self.due_at = self.get_timer_deadline().max(now);
         false
     }
 
@@ -409,6 +431,10 @@ impl Node for Client {
             self.handle_circuit_lost(now, circuit, &Teardown::new(reason));
         }
         Ok(())
+    }
+
+    fn handle_descriptor_shortage(&mut self, now: Instant) {
+        self.close_useless_link(now);
     }
 
     fn handle_link_event(&mut self, now: Instant, id: LinkId, event: LinkEvent<CircuitKey>) {

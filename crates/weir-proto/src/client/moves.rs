@@ -209,7 +209,8 @@ impl Client {
         else {
             return false;
         };
-        let get_limit = |rtt: Duration| rtt * 11 / 10 + Duration::from_millis(5) + 2 * preferred.rtt_deviation();
+        let margin = Duration::from_millis(5) + self.jitter.margin().max(2 * preferred.rtt_deviation());
+        let get_limit = |rtt: Duration| rtt * 11 / 10 + margin;
         if circuit == preferred.circuit {
             if rtt > get_limit(moves.alternative_rtt.max(alternative.rtt())) {
                 moves.highest_rtt = moves.highest_rtt.max(Some(rtt));
@@ -358,9 +359,10 @@ impl Client {
             let other = &self.circuits[subflow.circuit];
             let is_proven = !other.avoidance.is_running(now)
                 && subflow.answered_at != Instant::ZERO
-                && !subflow.is_intermittent(now);
+                && !subflow.is_intermittent(now)
+                && (!self.is_degraded(now, subflow) || self.is_degraded(now, preferred));
             let is_shorter = is_clearly_lower(other.delay, state.delay)
-                && !is_clearly_lower(preferred.rtt(), subflow.rtt())
+                && !is_clearly_lower(preferred.rtt() + self.jitter.margin(), subflow.rtt())
                 && (now - moves.moved_at > STATUS_DELAY || is_clearly_lower(subflow.rtt(), preferred.rtt()));
             let avoids_relay = |relay| other.path.as_ref().is_some_and(|path| !path.relays.contains(relay));
             let is_relief = state.avoidance.is_running(now)
@@ -429,6 +431,7 @@ impl Client {
         Routing {
             order: subflows.iter().take(MAX_SUBFLOW_COUNT).map(|subflow| subflow.id).collect(),
             copy_delays_ms,
+            margin_ms: self.jitter.margin().as_millis() as u16,
             relays,
         }
     }

@@ -234,7 +234,7 @@ impl Client {
                 cost.risk <= old.risk && !has_equal && (is_clearly_lower(cost.delay, old.delay) || is_relief)
             }
             Some(old) if !may_improve => cost.risk.common_relay_count < old.risk.common_relay_count,
-            Some(old) => cost.is_clearly_lower(&old),
+            Some(old) => PathCost { delay: cost.delay + self.jitter.margin(), ..cost }.is_clearly_lower(&old),
         };
         if is_better && let Ok(circuit) = self.start_build(now, key, link, Some(path)) {
             self.circuits[circuit].replaces = existing.filter(|_| role > 0);

@@ -59,13 +59,17 @@ impl RiskView<'_> {
             Symptom::Refused => it.to == *relay && relay != entry,
             _ => is_failure(it),
         };
+        // After several moves most relays are suspect, and those of the path that has just been left must stand out.
+        let suspicions = self.health.select_records(self.now).filter(|(it, _)| is_suspect(it)).map(|(it, record)| {
+            if it.symptom == Symptom::Slow && record.get_weight(self.now) > PARTIAL_SHARE { 2 } else { 1 }
+        });
         let listed_share = if is_down { 1.0 } else { f64::from(is_listed) * PARTIAL_SHARE };
         Risk {
             failure_overlap: self.late_circuits.as_ref().map_or(0, |late_circuits| {
                 (FULL_OVERLAP * (listed_share + self.sum_shares(entry, relay, late_circuits))) as u16
             }),
             failed_count: (is_down || self.health.select_failures(self.now).any(|(it, _)| is_failure(it))).into(),
-            suspect_count: (is_listed || self.health.select_records(self.now).any(|(it, _)| is_suspect(it))).into(),
+            suspect_count: suspicions.max().unwrap_or(is_listed.into()),
             ..Risk::default()
         }
     }

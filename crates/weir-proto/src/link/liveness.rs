@@ -77,6 +77,8 @@ pub(super) struct Liveness {
     smoothed_rtt: Option<Duration>,
     /// How much longer the first pong may take, because the dial was slow.
     initial_delay: Duration,
+    /// How much longer any pong may take before it is late, because every link has that much jitter.
+    pub margin: Duration,
     latest_rtt: Duration,
     pub min_rtt: WindowedMinimum,
 }
@@ -85,6 +87,7 @@ pub(super) struct Liveness {
 struct UnansweredPing {
     queued_at: Instant,
     earliest_failure_at: Instant,
+    is_deferred: bool,
 }
 
 impl Liveness {
@@ -99,6 +102,7 @@ impl Liveness {
             is_silent: false,
             smoothed_rtt: None,
             initial_delay: Duration::ZERO,
+            margin: Duration::ZERO,
             latest_rtt: Duration::ZERO,
             min_rtt: WindowedMinimum::default(),
         }
@@ -126,7 +130,7 @@ impl Liveness {
             (true, false) => self.answered_ping_at + travel_time,
             (true, true) => self.last_received_at - travel_time,
         };
-        self.unanswered_ping.get_or_insert(UnansweredPing { queued_at: now, earliest_failure_at });
+        self.unanswered_ping.get_or_insert(UnansweredPing { queued_at: now, earliest_failure_at, is_deferred: false });
     }
 
     pub fn record_rtt(&mut self, now: Instant, sample: Duration) {
@@ -163,6 +167,7 @@ impl Liveness {
         (ping.queued_at.max(self.last_received_at) + REPLY_MARGIN).min(ping.queued_at + MAX_TIMEOUT)
             + self.rtt()
             + self.initial_delay
+            + self.margin
     }
 
     /// The earliest time at which a silent link can have failed while something depended on it.
@@ -173,6 +178,13 @@ impl Liveness {
     /// How long after a failure either side declares the link silent, at most.
     pub fn estimate_detection_delay(&self) -> Duration {
         self.heartbeat_interval.min(MAX_ACTIVE_INTERVAL) + self.get_timeout()
+    }
+
+    /// A timeout that is handled over `max_lateness` late has met a stall of this process, and the pong may be in the
+    /// socket. Returns whether to read once more, which each ping allows once.
+    pub fn defer_silence(&mut self, now: Instant, max_lateness: Duration) -> bool {
+        let is_late = now - self.next_deadline() > max_lateness;
+        is_late && self.unanswered_ping.as_mut().is_some_and(|ping| !std::mem::replace(&mut ping.is_deferred, true))
     }
 
     pub fn is_awaiting_reply(&self) -> bool {

@@ -2,7 +2,7 @@
 //!
 //! The measure is what a keystroke would suffer: the tail of the pongs' delay above the lowest RTT, which loss, a queue
 //! and a stuttering host all raise. Heartbeats are too few to judge by, so a link with a late pong is probed on every
-//! tick. A healthy network sends no extra packet. `journal/link-health.md` has the alternatives.
+//! tick. A relay is degraded only if that delay is well above the other relays'. A healthy network sends no extra packet. `journal/link-health.md` has the alternatives.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -19,6 +19,8 @@ const TAIL_RANK: usize = 3;
 /// Thresholds are pairs: an impairment starts at the first value and lasts down to the second.
 const DELAY_THRESHOLDS_MS: (u16, u16) = (40, 25);
 const LOSS_THRESHOLDS_PERMILLE: (u16, u16) = (10, 3);
+/// Of the jitter that is normal in the network.
+const JITTER_THRESHOLDS_PERCENT: (u32, u32) = (150, 120);
 const LOAD_THRESHOLDS_PERCENT: (u8, u8) = (90, 75);
 /// The score of a backlog rises by 1 in each tick that has one, up to the first value, and otherwise falls by 1.
 const BACKLOG_THRESHOLDS: (u8, u8) = (20, 1);
@@ -94,6 +96,8 @@ struct Record {
     probed_at: Instant,
     /// Some sample is late, so the link is probed.
     is_suspect: bool,
+    /// The worst sample. It rises before the tail does, so a delay that all relays have is normal before any is judged by it.
+    peak_ms: u16,
     backlog: Backlog,
     /// The accounts that wait now, if the link carries bulk traffic.
     waiting_count: Option<usize>,
@@ -111,6 +115,7 @@ impl Record {
             sampled_at: now,
             probed_at,
             is_suspect,
+            peak_ms: 0,
             backlog,
             waiting_count,
             impairment,
@@ -122,7 +127,8 @@ impl Record {
         self.delays_ms[self.next_index] = delay.as_millis().try_into().unwrap_or(u16::MAX);
         self.next_index = (self.next_index + 1) % SAMPLE_COUNT;
         let mut delays_ms = self.delays_ms;
-        self.is_suspect = delays_ms.iter().any(|&delay_ms| delay_ms >= DELAY_THRESHOLDS_MS.0);
+        self.peak_ms = delays_ms.into_iter().max().unwrap_or(0);
+        self.is_suspect = self.peak_ms >= DELAY_THRESHOLDS_MS.0;
         let tail_ms = *delays_ms.select_nth_unstable(SAMPLE_COUNT - TAIL_RANK).1;
         let is_slow = passes_threshold(tail_ms, self.impairment.extra_delay_ms > 0, DELAY_THRESHOLDS_MS);
         self.impairment.extra_delay_ms = if is_slow { tail_ms } else { 0 };
@@ -163,6 +169,10 @@ pub(super) struct HealthMonitor {
     records: BTreeMap<Name, Record>,
     panel: Vec<Name>,
     load: Backlog,
+    /// That of most relays, by their statuses.
+    pub normal_jitter: Duration,
+    /// Before `normal_jitter` is subtracted.
+    pub measured_impairment: Impairment,
     impairment: Impairment,
 }
 
@@ -188,17 +198,25 @@ impl HealthMonitor {
     pub fn finish_tick(&mut self, now: Instant, workload: Workload) -> Vec<Name> {
         let is_busy = passes_threshold(workload.load_percent, self.load.is_persistent, LOAD_THRESHOLDS_PERCENT);
         self.load.record_tick((is_busy && workload.account_count >= MIN_CONTENDING_COUNT) || self.is_port_full());
-        self.impairment = Impairment {
-            extra_delay_ms: self.get_common_value(|it| it.extra_delay_ms),
-            loss_permille: self.get_common_value(|it| it.loss_permille),
+        self.measured_impairment = Impairment {
+            extra_delay_ms: self.get_common_value(|it| it.impairment.extra_delay_ms),
+            loss_permille: self.get_common_value(|it| it.impairment.loss_permille),
             saturated_kbit_s: self.load.is_persistent.then(|| to_kbit_s(workload.forwarded_bytes_per_second)),
         };
+        let was_slow = self.impairment.extra_delay_ms > 0 || self.impairment.loss_permille > 0;
+        let percent = if was_slow { JITTER_THRESHOLDS_PERCENT.1 } else { JITTER_THRESHOLDS_PERCENT.0 };
+        self.impairment =
+            self.measured_impairment.subtract_normal(self.normal_jitter, self.normal_jitter * percent / 100);
         self.select_probes(now)
     }
 
+    pub fn get_jitter_ms(&self) -> u16 {
+        self.get_common_value(|it| it.peak_ms)
+    }
+
     /// Returns the highest value that three quarters of the panel reach. One link cannot show which end is at fault.
-    fn get_common_value(&self, get_value: impl Fn(&Impairment) -> u16) -> u16 {
-        let mut values: Vec<_> = self.panel.iter().map(|name| get_value(&self.records[name].impairment)).collect();
+    fn get_common_value(&self, get_value: impl Fn(&Record) -> u16) -> u16 {
+        let mut values: Vec<_> = self.panel.iter().map(|name| get_value(&self.records[name])).collect();
         values.sort_unstable();
         if values.len() < 2 { 0 } else { values[values.len() / 4] }
     }
@@ -235,7 +253,13 @@ impl HealthMonitor {
         self.impairment
     }
 
+    /// Leaves out what this relay's own jitter explains, or that of most relays.
     pub fn select_degraded_links(&self) -> impl Iterator<Item = (&Name, Impairment)> {
-        self.records.iter().map(|(name, record)| (name, record.impairment)).filter(|(_, it)| it.is_degraded())
+        let jitter = self.normal_jitter.max(Duration::from_millis(self.get_jitter_ms().into()));
+        let threshold = jitter * JITTER_THRESHOLDS_PERCENT.0 / 100;
+        let links = self.records.iter();
+        links
+            .map(move |(name, record)| (name, record.impairment.subtract_normal(self.normal_jitter, threshold)))
+            .filter(|(_, it)| it.is_degraded())
     }
 }

@@ -7,7 +7,7 @@ use std::{cmp::Reverse, collections::BTreeMap, sync::Arc, time::Duration};
 use rand::RngExt;
 use weir_directory::{
     Directory, Name, RelayStatus, Role, SignedStatus, Status, StatusBody,
-    health::{HealthView, Impairment},
+    health::{DEGRADED_DELAY, HealthView, Impairment, estimate_normal_jitter},
 };
 
 use super::{
@@ -100,6 +100,7 @@ impl Relay {
             }
         }
         self.shared.set_impairment(monitor.impairment());
+        *self.shared.measured_impairment.lock() = monitor.measured_impairment;
         self.publication.monitor = monitor;
     }
 
@@ -145,6 +146,7 @@ impl Relay {
         let interval = (CHANGE_INTERVAL_PER_RELAY * directory.mesh().relay_count() as u32).max(MIN_CHANGE_INTERVAL);
         publication.health_changes.set_rate(now, interval.as_secs_f64().recip(), HEALTH_CHANGE_BURST);
         let has_class_changed = last.impairment.is_degraded() != body.impairment.is_degraded()
+            || has_jitter_changed(last.jitter_ms, body.jitter_ms)
             || !last.degraded_links.keys().eq(body.degraded_links.keys());
         if has_class_changed && publication.health_changes.refill(now) > 0 {
             publication.health_changes.spend(1);
@@ -160,10 +162,13 @@ impl Relay {
     }
 
     fn create_body(&mut self, now: Instant, directory: &Directory) -> RelayStatus {
-        self.publication.monitor.review_records(now);
+        let monitor = &mut self.publication.monitor;
+        monitor.review_records(now);
+        monitor.normal_jitter = estimate_normal_jitter(self.shared.statuses.lock().table());
+        let jitter_ms = monitor.get_jitter_ms();
         let (impairment, degraded_links) =
             (self.publication.monitor.impairment(), self.select_links_to_report(now, directory));
-        let mut body = RelayStatus { impairment, degraded_links, ..RelayStatus::default() };
+        let mut body = RelayStatus { jitter_ms, impairment, degraded_links, ..RelayStatus::default() };
         for (name, rtt) in self.select_neighbor_rtts(Role::Connector) {
             body.connector_rtts.insert(name.clone(), to_u32(rtt.as_micros()));
         }
@@ -211,6 +216,11 @@ impl Relay {
 
 fn have_rtts_changed(published: &BTreeMap<Name, u32>, measured: &BTreeMap<Name, u32>) -> bool {
     measured.iter().any(|(name, &rtt)| published.get(name).is_none_or(|&old| old.abs_diff(rtt) > 2000 + old / 5))
+}
+
+fn has_jitter_changed(published_ms: u16, measured_ms: u16) -> bool {
+    let [lower, higher] = [u16::min, u16::max].map(|it| Duration::from_millis(it(published_ms, measured_ms).into()));
+    higher >= DEGRADED_DELAY && 2 * higher > 3 * lower
 }
 
 fn has_impairment_changed((published, measured): (&Impairment, &Impairment)) -> bool {

@@ -19,7 +19,8 @@ impl Relay {
             taken_at: now.as_micros(),
             forward: sample_side(Side::Next),
             backward: sample_side(Side::Previous),
-            is_impaired: self.links.get_cpu_load(now) > CpuLoad::Normal || self.shared.get_impairment().is_degraded(),
+            is_impaired: self.links.get_cpu_load(now) > CpuLoad::Normal
+                || self.shared.get_measured_impairment().is_degraded(),
             endpoint: None,
         }
     }

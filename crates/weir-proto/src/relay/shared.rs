@@ -43,6 +43,8 @@ pub struct RelayShared {
     pub(super) config: RelayConfig,
     pub(super) statuses: Mutex<StatusStore>,
     impairment: Mutex<Impairment>,
+    /// The same with what most relays suffer too.
+    pub(super) measured_impairment: Mutex<Impairment>,
     /// By worker, for the first one's health monitor.
     pub(super) link_samples: Mutex<Vec<Vec<(Name, LinkSample)>>>,
     /// The relays that the first worker cannot reach. Only it keeps links that carry no circuits.
@@ -99,6 +101,7 @@ impl RelayShared {
             config,
             statuses: Mutex::default(),
             impairment: Mutex::default(),
+            measured_impairment: Mutex::default(),
             directory: RwLock::new(directory.map(Arc::new)),
             update_caches: Default::default(),
             update_slot,
@@ -269,9 +272,14 @@ impl RelayShared {
         }
     }
 
-    /// How much worse than normal this relay finds itself.
+    /// How much worse than most relays this one finds itself.
     pub fn get_impairment(&self) -> Impairment {
         *self.impairment.lock()
+    }
+
+    /// How much worse than without load this relay finds itself, whatever the others suffer.
+    pub fn get_measured_impairment(&self) -> Impairment {
+        *self.measured_impairment.lock()
     }
 
     /// Calls `inspect` with the verdicts that follow from the statuses that this relay holds.

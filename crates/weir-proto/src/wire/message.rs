@@ -145,6 +145,8 @@ pub struct Routing {
     pub order: Vec<u32>,
     /// For each subflow after the first that carries copies of interactive data, the delay of its copies.
     pub copy_delays_ms: Vec<u8>,
+    /// How much longer than usual both ends wait for a reply, because every path has that much jitter.
+    pub margin_ms: u16,
     /// The relays of the preferred subflow, for the operator.
     pub relays: Vec<Name>,
 }

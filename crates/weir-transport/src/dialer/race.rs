@@ -271,7 +271,11 @@ async fn connect_hop(dialer: &Dialer, route: &Route) -> Result<(TcpStream, Durat
     })?;
     match proxy {
         Some(proxy) => proxy.open_connection(stream, target, dialer.step_timeout).await,
-        None => Ok((stream, start.elapsed())),
+        None => {
+            // The kernel has no sample if it has repeated the SYN.
+            let kernel_rtt = platform::get_kernel_rtt(SockRef::from(&stream)).ok().filter(|rtt| !rtt.is_zero());
+            Ok((stream, kernel_rtt.unwrap_or_else(|| start.elapsed())))
+        }
     }
 }
 

@@ -24,4 +24,5 @@ mod saturation;
 mod seeds;
 mod shares;
 mod slow_ports;
+mod stability;
 mod support;

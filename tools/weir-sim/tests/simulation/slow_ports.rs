@@ -28,7 +28,7 @@ mod known_issues {
     /// About two seeds in three fail.
     #[test]
     fn downloads_at_128_kbit_s_interrupt_no_stream() {
-        assert_failure_count(1..=24, 19, "no fault touched", |seed| {
+        assert_failure_count(1..=96, 76, "no fault touched", |seed| {
             let (mut simulation, client) = start_simulation(create_topology(6), seed)?;
             simulation.update_port(client, |_| NARROW_LINK.parse().unwrap());
             simulation.add_stream(StreamPlan::keystrokes(client, 0, millis(500), 1000));

@@ -1,6 +1,9 @@
 //! Dials entry relays until the client has enough links, and closes the links that it does not need.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use rand::{Rng, RngExt};
 use weir_directory::{
@@ -14,8 +17,11 @@ use super::{
 };
 use crate::{
     Instant,
-    client::{Client, TIMEOUT_CHECK_INTERVAL, budget::Priority, requests::OFFLINE_TIMEOUT},
-    endpoint::{CircuitKey, timeouts::UNKNOWN_RTT},
+    client::{Client, TIMEOUT_CHECK_INTERVAL, budget::Priority, health::Symptom, requests::OFFLINE_TIMEOUT},
+    endpoint::{
+        CircuitKey,
+        timeouts::{RESUME_TIMEOUT, UNKNOWN_RTT},
+    },
     gossip::MAX_GOSSIP_SIZE,
     link::{Dial, Link, LinkHealth, LinkId, LinkOptions, credit::CreditPolicy},
     wire::CloseReason,
@@ -72,6 +78,18 @@ impl Client {
         Instant::NEVER
     }
 
+    /// The dial from before the first measurement went to a random region. It starts again if that costs little.
+    pub(super) fn cancel_uninformed_dial(&mut self, region_rtts: &BTreeMap<Name, Duration>) {
+        let nearest = region_rtts.iter().min_by_key(|(_, rtt)| **rtt).filter(|(_, rtt)| 2 * **rtt < MIN_DIAL_TIME / 3);
+        if let (Some((region, _)), [entry]) = (nearest, &self.entries.list[..])
+            && self.select_dials().next().is_some()
+            && self.get_region(&entry.name) != Some(region)
+        {
+            self.links.close(entry.link, CloseReason::Idle);
+            (self.entries.search, self.entries.dialed_at) = Default::default();
+        }
+    }
+
     /// Iterates over the pending dials, oldest first.
     fn select_dials(&self) -> impl Iterator<Item = (&Entry, &Link<CircuitKey>)> {
         self.entries.list.iter().filter_map(|it| Some((it, self.links.get(it.link).filter(|it| !it.is_connected())?)))
@@ -120,7 +138,10 @@ impl Client {
         // Behind a queue or on a path of unknown length, each further handshake would delay the pending ones.
         let is_cautious = has_good_link || self.entries.last_rtt.is_zero();
         let factor = if is_cautious { start_times.len().saturating_sub(1).clamp(1, MAX_DIAL_TIME_FACTOR) } else { 1 };
-        let timeout = self.get_dial_time() * factor as u32 + 4 * self.get_access_delay() + self.attempts.get_delay(now);
+        let timeout = self.get_dial_time() * factor as u32
+            + 4 * self.get_access_delay()
+            + self.jitter.margin()
+            + self.attempts.get_delay(now);
         let late_at = start_times.into_iter().nth_back(is_paired.into()).map_or(Instant::ZERO, |time| time + timeout);
         let may_defer = has_good_link && self.sessions.keys().all(|key| now < self.get_urgent_time(now, key));
         // Refusals without a round trip, as from a stopped proxy, would otherwise empty the budget at once.
@@ -205,7 +226,10 @@ impl Client {
             return Some(name.clone());
         }
         let is_nearest = self.entries.region_rtts.values().all(|&rtt| !is_clearly_lower(rtt, current.delay));
-        let is_crowded = self.entries.list.iter().filter(|it| self.is_good(now, it)).count() >= MAX_RESPONSIVE_COUNT;
+        // Under jitter, the last one is only for a way around a failure or a detour.
+        let is_optional = is_nearest && current.risk.failure_overlap == 0 && current.risk.failed_count == 0;
+        let max_count = MAX_RESPONSIVE_COUNT - usize::from(is_optional && !self.jitter.margin().is_zero());
+        let is_crowded = self.entries.list.iter().filter(|it| self.is_good(now, it)).count() >= max_count;
         if (is_nearest && current.risk == Default::default()) || is_crowded || self.entries.list.len() >= MAX_LINK_COUNT
         {
             return None;
@@ -269,7 +293,7 @@ impl Client {
         // A dial that has waited out an outage or a sleep says nothing about load. In a queue, the oldest is answered first.
         let is_oldest = self.select_dials().all(|(_, other)| other.created_at() >= link.created_at());
         if is_oldest && link.created_at() > self.get_last_silence() {
-            self.attempts.record_delay(now, now - (link.created_at() + 4 * rtt), &mut self.rng);
+            self.attempts.record_delay(now, now - (link.created_at() + 4 * rtt + self.jitter.margin()), &mut self.rng);
         }
         self.entries.find_mut(id).into_iter().for_each(|entry| entry.unused_since = Some(now));
     }
@@ -325,6 +349,19 @@ impl Client {
         }
         let jitter = self.rng.random_range(1.0..2.0);
         self.health.record_link_failure(name, now + retry_delay.min(MAX_RETRY_DELAY).mul_f64(jitter));
+    }
+
+    /// Frees a descriptor for the next dial. Something else may take it, so a link that may soon work again stays.
+    pub(in crate::client) fn close_useless_link(&mut self, now: Instant) {
+        let is_useless = |entry: &&Entry| {
+            self.links.get(entry.link).is_some_and(|it| it.is_silent() && now - it.last_received_at() > RESUME_TIMEOUT)
+                || self.health.has_symptom(now, &entry.name, |symptom| symptom == Symptom::Isolated)
+        };
+        if let Some(entry) = self.entries.list.iter().find(is_useless) {
+            self.links.close(entry.link, CloseReason::Silent);
+            self.entries.dialed_at = Instant::ZERO;
+            self.attempts.refund_tokens(1.0);
+        }
     }
 
     /// Closes links that carry no circuit and are not among the nearest `needed_count`. Returns whether one is left for later.

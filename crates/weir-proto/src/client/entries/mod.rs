@@ -128,6 +128,9 @@ impl Entries {
 impl Client {
     /// The driver measures these when it starts and when the client has been offline.
     pub fn set_region_rtts(&mut self, region_rtts: BTreeMap<Name, Duration>) {
+        if self.entries.region_rtts.is_empty() {
+            self.cancel_uninformed_dial(&region_rtts);
+        }
         (self.entries.region_rtts, self.entries.improvement_backoff) = (region_rtts, Backoff::default());
         self.entries.home_region = None;
         self.request_tick();
@@ -164,7 +167,8 @@ impl Client {
         let excess = link.rtt().saturating_sub(self.get_relay_rtt(&link.peer().name));
         let others = self.entries.list.iter().filter(|entry| self.is_good(now, entry) && !entry.is_late);
         let mut measured = others.filter_map(|entry| self.links.get(entry.link)).filter(|it| it.min_rtt().is_some());
-        link.min_rtt().is_some() && measured.any(|other| excess > 4 * other.rtt() + 3 * SLOW_LINK_MARGIN)
+        link.min_rtt().is_some()
+            && measured.any(|other| excess > 4 * other.rtt() + 3 * SLOW_LINK_MARGIN + self.jitter.margin())
     }
 
     /// Whether any relay can be heard.
@@ -250,7 +254,7 @@ impl Client {
         let get_excess_delay = |entry: &Entry| self.links.get(entry.link)?.get_excess_delay(now);
         // The access link's queue delays all links alike.
         let lowest_excess = self.entries.list.iter().filter(is_usable).filter_map(get_excess_delay).min();
-        let max_excess = lowest_excess.map(|excess| 2 * excess + SLOW_LINK_MARGIN);
+        let max_excess = lowest_excess.map(|excess| 2 * excess + SLOW_LINK_MARGIN + self.jitter.margin());
         let best = self.entries.list.iter().filter(is_usable).min_by_key(|entry| {
             // Doubtful entries take turns, because the nearest may be one from which no path exists.
             let is_doubtful = !self.is_good(now, entry) || entry.is_late || get_excess_delay(entry) > max_excess;

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use weir_directory::{Directory, DirectoryError, Name, Scope, Update};
+use weir_directory::{Directory, DirectoryError, Name, Scope, Update, health::HealthView};
 
 use super::{Entries, EntryState};
 use crate::{
@@ -137,6 +137,8 @@ impl Client {
         self.remove_former_attachments(id, &gossip);
         insert_statuses(&mut self.statuses, &self.directory, &mut gossip, now);
         self.apply_directory(now);
+        self.jitter.set_link_jitter(HealthView::new(&self.directory, &self.statuses).estimate_common_jitter());
+        self.update_margin(now);
         let sites = self.entries.find(id).and_then(|entry| Some(entry.sent_query.as_ref()?.0.clone()));
         self.record_observations(
             now,

@@ -149,9 +149,9 @@ impl Subflow {
         self.due_progress == Some(true) || self.unanswered.iter().any(|sent| sent.needs_reply)
     }
 
-    pub(super) fn get_suspect_time(&self) -> Instant {
+    pub(super) fn get_suspect_time(&self, margin: Duration) -> Instant {
         let oldest = self.unanswered.iter().find(|sent| sent.needs_reply).filter(|_| !self.is_suspect());
-        oldest.map_or(Instant::NEVER, |sent| sent.sent_at + self.get_timeout())
+        oldest.map_or(Instant::NEVER, |sent| sent.sent_at + self.get_timeout() + margin)
     }
 
     /// Returns the end of the segment whose reply is overdue, or 0 if the message had none.

@@ -20,16 +20,21 @@ impl Channel {
     fn is_too_long_to_hedge(&self) -> bool {
         self.sender.retained() > MAX_HEDGE_SIZE && !self.stall.has_timed_out()
     }
-
-    fn get_stall_time(&self, rtt: Duration) -> Instant {
-        if self.sender.retained() == 0 || self.carrier.is_none() {
-            return Instant::NEVER;
-        }
-        self.stall.get_deadline(rtt)
-    }
 }
 
 impl Session {
+    /// How much longer than usual a reply may take on any path.
+    pub fn get_margin(&self) -> Duration {
+        Duration::from_millis(self.routing.margin_ms.into())
+    }
+
+    fn get_stall_time(&self, channel: &Channel) -> Instant {
+        if channel.sender.retained() == 0 || channel.carrier.is_none() {
+            return Instant::NEVER;
+        }
+        channel.stall.get_deadline(self.rtt()) + self.get_margin()
+    }
+
     /// Whether the subflow at `index` has yet to carry interactive data that an application is waiting for.
     pub(super) fn has_interactive_output(&self, index: usize) -> bool {
         let (channel, subflow) = (&self.channels[INTERACTIVE], &self.subflows[index]);
@@ -72,10 +77,10 @@ impl Session {
     }
 
     fn get_next_deadline(&self) -> Instant {
-        let stall_times = self.channels[1..].iter().map(|channel| channel.get_stall_time(self.rtt()));
+        let stall_times = self.channels[1..].iter().map(|channel| self.get_stall_time(channel));
         let overload_end = self.get_overload_end();
         let subflow_times = self.subflows.iter().map(|it| {
-            it.get_suspect_time()
+            it.get_suspect_time(self.get_margin())
                 .max(overload_end)
                 .min(it.get_probe_time())
                 .min(it.padding_at)
@@ -99,7 +104,7 @@ impl Session {
             Some("interactive signals wait, and no subflow is due or awaits a reply")
         } else if paced.iter().any(|channel| channel.is_blocked && channel.sender.retained() == 0) {
             Some("a paced log is blocked although it is empty")
-        } else if paced.iter().any(|it| it.get_stall_time(self.rtt()) != Instant::NEVER)
+        } else if paced.iter().any(|it| self.get_stall_time(it) != Instant::NEVER)
             && self.queued_deadline == Instant::NEVER
         {
             Some("paced data is unacknowledged, and no timer is set")
@@ -157,7 +162,7 @@ impl Engine {
     pub(in crate::endpoint) fn handle_session_timeout(&mut self, now: Instant, key: SessionKey) {
         let session = &mut self.sessions[key];
         session.queued_deadline = Instant::NEVER;
-        let overload_end = session.get_overload_end();
+        let (overload_end, margin) = (session.get_overload_end(), session.get_margin());
         for index in 0..session.subflows.len() {
             let subflow = &mut session.subflows[index];
             if now >= subflow.reply_at {
@@ -172,7 +177,7 @@ impl Engine {
             if now >= subflow.get_probe_time() {
                 subflow.due_progress = Some(true);
             }
-            if now >= subflow.get_suspect_time().max(overload_end) {
+            if now >= subflow.get_suspect_time(margin).max(overload_end) {
                 let (circuit, segment_end) = (subflow.circuit, subflow.mark_suspect(now));
                 let is_masked = (1..=session.channels[INTERACTIVE].sender.acknowledged()).contains(&segment_end);
                 // The hedge asks for a reply even if it has no data, so that the far end learns of the suspicion.
@@ -206,7 +211,7 @@ impl Engine {
             session.memory.shrink_to(session.count_retained_bytes());
         }
         for lane in Lane::ALL.into_iter().skip(1) {
-            if now >= session.channels[lane as usize].get_stall_time(session.rtt()) {
+            if now >= session.get_stall_time(&session.channels[lane as usize]) {
                 session.handle_stall(now, lane, self.is_client);
                 let channel = &session.channels[lane as usize];
                 if let Some(carrier) = channel.carrier.filter(|_| channel.stall.get_stall().is_some()) {

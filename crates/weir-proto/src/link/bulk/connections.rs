@@ -14,6 +14,9 @@ const DIAL_THRESHOLD: u32 = 32 << 10;
 const DIAL_INTERVAL: Duration = Duration::from_millis(20);
 /// Each costs the relay a handshake and a descriptor, so a link uses fewer than the protocol allows.
 const MAX_COUNT: u8 = 11;
+/// From this jitter on, a stalled host looks like a retransmission, and each would ask for further connections.
+const MIN_MISLEADING_JITTER: Duration = Duration::from_millis(200);
+const MAX_COUNT_UNDER_JITTER: u8 = 1;
 const REDIAL_INTERVAL: Duration = Duration::from_secs(30);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(20);
 
@@ -77,6 +80,7 @@ pub(in crate::link) struct BulkConnections {
     requested_count: u8,
     pub is_request_pending: bool,
     redial_at: Instant,
+    has_jitter: bool,
 }
 
 impl BulkConnections {
@@ -108,9 +112,14 @@ impl BulkConnections {
         self.requested_count = self.requested_count.max(count.min(MAX_COUNT));
     }
 
+    pub fn set_jitter(&mut self, jitter: Duration) {
+        self.has_jitter = jitter >= MIN_MISLEADING_JITTER;
+    }
+
     /// Returns what to dial, if anything is due.
     pub fn start_dial(&mut self, now: Instant) -> Option<Purpose> {
-        let is_due = self.open.len() + self.dialing.len() < self.requested_count.into() && now >= self.redial_at;
+        let count = self.requested_count.min(if self.has_jitter { MAX_COUNT_UNDER_JITTER } else { MAX_COUNT });
+        let is_due = self.open.len() + self.dialing.len() < count.into() && now >= self.redial_at;
         let (worker_index, token) = self.address.filter(|_| is_due)?;
         let is_free = |connection| !self.is_established(connection) && !self.dialing.contains(connection);
         let index = (0..MAX_BULK_CONNECTION_COUNT).find(|&index| is_free(Connection::Bulk(index)))?;

@@ -6,6 +6,15 @@ use super::{LinkTable, queue_transmit};
 use crate::{Instant, link::CircuitControl, wire::CpuLoad};
 
 impl<T: Copy> LinkTable<T> {
+    /// On the present links, a pong is late only after `margin` more, and a delay within it is no reason for a further
+    /// connection. They become silent as soon as before.
+    pub(crate) fn set_reply_margin(&mut self, margin: Duration) {
+        for link in self.links.values_mut() {
+            link.liveness.margin = margin;
+            link.bulk.connections.set_jitter(margin);
+        }
+    }
+
     /// The driver reports its load about 20 times a second.
     pub fn record_cpu_load(&mut self, cpu_percent: u8) {
         self.cpu.record_percent(cpu_percent);

@@ -88,6 +88,8 @@ impl<T: Copy> LinkTable<T> {
             if !link.liveness.is_awaiting_reply() {
                 link.liveness.expect_reply(now);
                 link.control.ping = true;
+            } else if link.liveness.defer_silence(now, 2 * COARSE_TIMER_STEP) {
+                earliest_deadline = now + COARSE_TIMER_STEP;
             } else if now < self.silence_suppressed_until {
                 earliest_deadline = self.silence_suppressed_until;
             } else {
@@ -136,8 +138,12 @@ mod tests {
         wire::Gossip,
     };
 
-    #[test]
-    fn silence_is_detected_after_a_stall_while_the_link_is_in_use() {
+    fn get_time(milliseconds: u64) -> Instant {
+        Instant::ZERO + Duration::from_millis(milliseconds)
+    }
+
+    /// The first ping is unanswered, and times out at 1.7 s.
+    fn create_pinged_link() -> (LinkTable<()>, LinkId) {
         let mut table = LinkTable::<()>::for_client();
         let peer = Peer { name: "peer".parse().unwrap(), role: Role::Relay, signed_credential: None };
         let options = LinkOptions {
@@ -147,9 +153,24 @@ mod tests {
             max_gossip_size: 0,
             tuning: Tuning::default(),
         };
-        let get_time = |milliseconds| Instant::ZERO + Duration::from_millis(milliseconds);
         let id = table.accept(get_time(0), peer, options, (0, 1));
         table.handle_timeout(get_time(1000));
+        (table, id)
+    }
+
+    #[test]
+    fn a_timeout_that_falls_into_a_short_stall_waits_for_one_more_read() {
+        let (mut table, id) = create_pinged_link();
+        let mut is_open_at = |milliseconds| {
+            table.handle_timeout(get_time(milliseconds));
+            table.get(id).is_some()
+        };
+        assert_eq!([1500, 2000, 2100].map(&mut is_open_at), [true, true, false]);
+    }
+
+    #[test]
+    fn silence_is_detected_after_a_stall_while_the_link_is_in_use() {
+        let (mut table, id) = create_pinged_link();
         let closed_at = (5000..10_000).step_by(100).find(|&milliseconds| {
             table.send_gossip(id, &Gossip::default());
             table.handle_timeout(get_time(milliseconds));

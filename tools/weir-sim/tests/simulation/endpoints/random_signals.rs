@@ -168,7 +168,7 @@ fn draw_routing(rng: &mut StdRng) -> Vec<u8> {
     order.rotate_left(rng.random_range(0..4));
     order.truncate(if rng.random_bool(0.9) { 4 } else { rng.random_range(0..4) });
     let copy_delays_ms = vec![rng.random(); rng.random_range(0..10)];
-    encode_item(&Signal::Routing(Box::new(Routing { order, copy_delays_ms, relays: Vec::new() })))
+    encode_item(&Signal::Routing(Box::new(Routing { order, copy_delays_ms, ..Routing::default() })))
 }
 
 /// Returns the number of bytes that the application has read.

@@ -5,9 +5,10 @@ use weir_sim::{LinkConfig, LinkLocation, StreamPlan};
 
 use crate::support::*;
 
+/// About four seeds in five fail.
 #[test]
 fn a_policer_that_starts_during_a_download_interrupts_no_stream() {
-    assert_failing_seeds(0..12, [0, 2, 3, 4, 5, 6, 7, 8, 10], "no fault touched", |seed| {
+    assert_failure_count(0..48, 44, "no fault touched", |seed| {
         let (mut simulation, client) = start_simulation(create_topology(6), seed).unwrap();
         let link = LinkConfig::default().with_rate_mbit(20.0).with_queue_time(seconds(1)).with_delay(millis(50));
         simulation.update_port(client, |_| link);

@@ -161,6 +161,7 @@ pub fn draw_signals(rng: &mut StdRng) -> Vec<u8> {
             25 | 26 => Signal::Routing(Box::new(Routing {
                 order: vec![first as u32, second as u32],
                 copy_delays_ms: vec![first as u8; second as usize % 3],
+                margin_ms: second as u16,
                 relays: vec![draw_name(rng)],
             })),
             27..30 => {
