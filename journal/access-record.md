@@ -16,6 +16,8 @@ Only the chosen design was built and measured. docs/access-record.md has its fig
 
 Filling 10 million rows took 933 s on SQLite and 403 s on PostgreSQL, on a busy machine.
 
-**Missed.** An export of the busiest user, with 3% of all rows, takes 4 to 5 s. On PostgreSQL that user's rows for one rare service take 2 s, because the query is forced onto the user's index. An index that also has the service is the next thing to try.
+**Missed.** An export of the busiest user, with 3% of all rows, takes 4 to 5 s.
+
+**Wrong guess.** Forcing a query by user and service onto the user's index suits SQLite, which has no statistics. On PostgreSQL it took 2 s for the busiest user and a rare service, and the planner's own choice takes 0.03 s.
 
 **Found on the way.** A successor that failed before it took over would have looked like a crashed connector, so it writes nothing until then. One client's refused opens can fill the spool during an outage of the controllers, which then shows as a gap for everyone.

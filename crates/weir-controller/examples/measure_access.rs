@@ -94,6 +94,7 @@ async fn main() {
         "--user user-0@corp.example",
         "--user user-0@corp.example --csv",
         "--user user-0@corp.example --service service-1000 --csv",
+        "--user user-20000@corp.example --service service-0 --csv",
         "--service service-0",
     ] {
         let started_at = Instant::now();

@@ -111,8 +111,9 @@ async fn load_streams(
     filter: &AccessFilter,
 ) -> Result<Vec<AccessRow>, Error> {
     let condition = match (&filter.user, &filter.service) {
-        // A user has fewer rows than a service, so the expression keeps the service's index from being chosen.
-        (Some(_), Some(_)) => "AND user_name = $4 AND service || '' = $5",
+        // SQLite has no statistics here. Most users have fewer rows than a service, so `+` rules out the service's index.
+        (Some(_), Some(_)) if connection.backend_name() == "SQLite" => "AND user_name = $4 AND +service = $5",
+        (Some(_), Some(_)) => "AND user_name = $4 AND service = $5",
         (Some(_), None) => "AND user_name = $4",
         (None, Some(_)) => "AND service = $4",
         (None, None) => "",
