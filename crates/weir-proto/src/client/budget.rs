@@ -20,6 +20,9 @@ const MIN_DELAY: Duration = Duration::from_millis(400);
 const MAX_DELAY: Duration = Duration::from_secs(3);
 /// What an overloaded node is assumed to add. A failed link is still replaced before its heartbeat times out.
 const MARK_DELAY: Duration = Duration::from_millis(700);
+/// Each build that times out doubles the next ones' timeouts, up to this many times. An overloaded relay would otherwise
+/// finish only handshakes that their clients have given up.
+const MAX_TIMEOUT_EXPONENT: u32 = 3;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Priority {
@@ -41,6 +44,7 @@ pub(super) struct AttemptBudget {
     /// The highest delay since `congestion` started.
     delay: Duration,
     congestion: Timer,
+    timeout_exponent: u32,
 }
 
 impl AttemptBudget {
@@ -82,6 +86,19 @@ impl AttemptBudget {
             self.delay = delay.min(MAX_DELAY).max(self.get_delay(now));
             self.congestion.extend_to(now + delay.min(MAX_DELAY).mul_f64(rng.random_range(2.0..4.0)));
         }
+    }
+
+    pub fn record_build_timeout(&mut self) {
+        self.timeout_exponent = MAX_TIMEOUT_EXPONENT.min(self.timeout_exponent + 1);
+    }
+
+    pub fn record_build(&mut self) {
+        self.timeout_exponent = self.timeout_exponent.saturating_sub(1);
+    }
+
+    /// Returns what a hop that would take up to `timeout` gets under the present congestion.
+    pub fn scale_timeout(&self, now: Instant, timeout: Duration) -> Duration {
+        timeout * (1 << self.timeout_exponent) + self.get_delay(now)
     }
 
     /// A run has arrived with the mark `load`.

@@ -14,6 +14,7 @@ use weir_directory::{
 use super::{
     Client,
     health::{Observation, Symptom},
+    moves::History,
 };
 use crate::{
     Instant,
@@ -23,7 +24,6 @@ use crate::{
     },
     handshake::{CONNECTOR_HOP_INDEX, Initiator},
     link::LinkId,
-    time::Timer,
     wire::{Acceptance, HOP_COUNT, Introduction, Message, Reason, Teardown, Violation, decode_prefix},
 };
 
@@ -32,9 +32,6 @@ const MAX_CONCURRENT_BUILDS: usize = 128;
 pub(super) const STATUS_MAX_AGE: Duration = Duration::from_secs(30);
 /// For one hop, beyond a few round trips of the first link. It covers a relay's own dial timeout.
 const HOP_TIMEOUT: Duration = Duration::from_secs(3);
-/// Each build that times out doubles that, up to this many times. An overloaded relay would otherwise finish only
-/// handshakes that their clients have given up.
-const MAX_TIMEOUT_EXPONENT: u32 = 3;
 /// How much longer than expected a hop may take before a second build races it.
 const STALL_MARGIN: Duration = Duration::from_millis(400);
 
@@ -55,17 +52,9 @@ pub(super) struct CircuitState {
     pub replaces: Option<CircuitKey>,
     /// A relay on the path is shutting down, or a better circuit has replaced this one.
     pub is_draining: bool,
-    /// The relay on the path that is overloaded, and has asked the circuit to leave.
-    pub shedding_relay: Option<Name>,
     /// An idle session stays until then, so that a relay's sessions do not all move at once.
     pub move_at: Instant,
-    /// The session does not return to this subflow for a shorter path while it runs.
-    pub avoidance: Timer,
-    /// The preferred subflow's late replies for which this one has carried copies, since its own last.
-    pub masked_count: u8,
-    /// Its last late reply, and its last stalled transfer.
-    pub late_reply_at: Option<Instant>,
-    pub stalled_at: Option<Instant>,
+    pub history: History,
 }
 
 enum Stage {
@@ -77,10 +66,6 @@ enum Stage {
 impl CircuitState {
     pub fn is_ready(&self) -> bool {
         matches!(self.stage, Stage::Ready)
-    }
-
-    pub fn was_late_within(&self, now: Instant, period: Duration) -> bool {
-        self.late_reply_at.is_some_and(|time| now - time < period)
     }
 }
 
@@ -117,12 +102,8 @@ impl Client {
             delay: Duration::ZERO,
             replaces: None,
             is_draining: false,
-            shedding_relay: None,
             move_at: now,
-            avoidance: Timer::default(),
-            masked_count: 0,
-            late_reply_at: None,
-            stalled_at: None,
+            history: History::default(),
         };
         self.circuits.insert(key, circuit);
         state.next_subflow_id = state.next_subflow_id.wrapping_add(1);
@@ -161,12 +142,9 @@ impl Client {
         let path_rtt = state.path.as_ref().map_or(Duration::ZERO, |path| 3 * path.estimated_rtt);
         let rtt = self.links.get(state.link).and_then(|link| link.min_rtt()).unwrap_or(UNKNOWN_RTT);
         // A bypass may have met the relay that it was to avoid, which says nothing about the others.
-        if !self.engine.sessions[state.session].subflows.iter().any(|it| it.is_suspect() || it.is_intermittent(now)) {
-            self.attempts.record_delay(
-                now,
-                now - (state.stage_started_at + 2 * rtt + path_rtt + self.jitter.margin()),
-                &mut self.rng,
-            );
+        if !self.engine.sessions[state.session].subflows.iter().any(|it| it.is_in_doubt(now)) {
+            let expected_at = state.stage_started_at + 2 * rtt + path_rtt + self.jitter.margin();
+            self.attempts.record_delay(now, now - expected_at, &mut self.rng);
         }
         let Stage::Handshaking(initiator) = std::mem::replace(&mut state.stage, Stage::AwaitingPath) else {
             unreachable!()
@@ -209,7 +187,8 @@ impl Client {
             |relay: &Name| regions.len() > 1 && regions.contains(&self.directory.get_relay_region(relay));
         self.health.record_success(|relay| path.relays.contains(relay) || is_connected(relay));
         session.builds.retain(|&build| build != circuit);
-        (session.backoff, self.timeout_exponent) = (Default::default(), self.timeout_exponent.saturating_sub(1));
+        session.retries.backoff = Default::default();
+        self.attempts.record_build();
         self.build_count -= 1;
         let state = &mut self.circuits[circuit];
         (state.stage, state.delay) = (Stage::Ready, delay);
@@ -329,7 +308,7 @@ impl Client {
         }
         let (Some(path_time), Some(link)) = (path_time, self.links.get(state.link)) else { return false };
         let expected_time = link.rtt() + path_time + STALL_MARGIN.max(link.rtt()) + self.jitter.margin();
-        now - state.stage_started_at > expected_time * (1 << self.timeout_exponent) + 2 * self.attempts.get_delay(now)
+        now - state.stage_started_at > self.attempts.scale_timeout(now, expected_time) + self.attempts.get_delay(now)
     }
 
     pub(super) fn record_stall(&mut self, now: Instant, key: CircuitKey) {
@@ -344,16 +323,14 @@ impl Client {
     pub(super) fn check_build_timeout(&mut self, now: Instant, key: CircuitKey) -> Option<Teardown> {
         let state = self.circuits.get(key)?;
         let link = self.links.get(state.link)?;
-        if now - state.stage_started_at
-            <= HOP_TIMEOUT * (1 << self.timeout_exponent)
-                + link.rtt() * 3
-                + self.jitter.margin()
-                + self.attempts.get_delay(now)
-        {
+        let timeout = self.attempts.scale_timeout(now, HOP_TIMEOUT) + link.rtt() * 3 + self.jitter.margin();
+        if now - state.stage_started_at <= timeout {
             return None;
         }
         // A link that answers nothing is no sign of a slow relay.
-        self.timeout_exponent = (self.timeout_exponent + u32::from(!link.is_overdue(now))).min(MAX_TIMEOUT_EXPONENT);
+        if !link.is_overdue(now) {
+            self.attempts.record_build_timeout();
+        }
         let stall =
             state.path.as_ref().map(|path| Observation::from_stall(path, self.engine.circuits[key].layers.len()));
         self.record_stall(now, key);

@@ -7,6 +7,7 @@ use weir_directory::path::Path;
 use super::{
     Client,
     health::{Observation, Symptom},
+    retries::{Demand, LAST_RELAY_ATTEMPT_COUNT},
     sessions::SessionState,
 };
 use crate::{
@@ -23,8 +24,6 @@ use crate::{
 
 /// How long a new session tries a site that has no attached connector, which covers a connector's restart.
 pub(super) const SITE_OFFLINE_TIMEOUT: Duration = Duration::from_secs(2);
-/// How many last relays a new session tries before it reports the site as unreachable.
-const LAST_RELAY_ATTEMPT_COUNT: u32 = 4;
 /// How many builds a new session spends on a detour around full relays before it is refused.
 const FULL_RELAY_ATTEMPT_COUNT: u32 = 16;
 /// A subflow that is suspect for this long while its entry relay answers is lost. Heartbeats find a failed link sooner.
@@ -58,7 +57,7 @@ impl Client {
             && self.remove_standby(now, state.link)
         {
             // A `Create` in the same record would overtake the `Destroy`.
-            self.sessions[key].backoff.postpone(now, Duration::from_millis(20), &mut self.rng);
+            self.sessions[key].retries.backoff.postpone(now, Duration::from_millis(20), &mut self.rng);
             return self.wake_session(key, now);
         }
         let has_detour = self.has_detour(now, key, teardown);
@@ -119,7 +118,7 @@ impl Client {
         if self.engine.sessions[key].outage().is_none() {
             return;
         }
-        self.sessions[key].backoff = Backoff::default();
+        self.sessions[key].retries.backoff = Backoff::default();
         self.check_all_links(now);
         let crosses_failed_relay = |&build: &CircuitKey| {
             self.get_path(build).is_some_and(|path| path.relays[1..].iter().any(|it| self.health.has_failed(now, it)))
@@ -167,15 +166,15 @@ impl Client {
                     self.retire_entry(self.circuits[circuit].link);
                     self.defer_replacement(now);
                 }
-                self.sessions[key].backoff = Backoff::default();
+                self.sessions[key].retries.backoff = Backoff::default();
                 self.entries.invalidate_statuses(&self.sessions[key].route.site);
             }
             Notice::Overloaded { hop_index } => {
                 let relay = get_relay(hop_index);
                 relay.iter().for_each(|relay| self.record_symptom(now, relay, Symptom::Slow));
                 let state = &mut self.circuits[circuit];
-                (state.shedding_relay, state.move_at) = (relay, move_at);
-                state.avoidance.set(now + SHED_TIME);
+                (state.history.shedding_relay, state.move_at) = (relay, move_at);
+                state.history.avoidance.set(now + SHED_TIME);
                 self.entries.invalidate_statuses(&self.sessions[key].route.site);
                 self.defer_review(now, key);
             }
@@ -256,33 +255,16 @@ impl Client {
                 .all(|name| excluded_connectors.contains(name) || self.select_last_relays(name).next().is_none());
         let is_full = teardown.reason == Reason::BufferLimit && self.sessions[key].token.is_none();
         let (session, state) = (&self.engine.sessions[key], &mut self.sessions[key]);
-        // Interrupted streams are to resume within seconds. Others can let a storm pass.
-        let is_overloaded =
-            !has_detour && matches!(teardown.reason, Reason::Busy | Reason::BufferLimit | Reason::Timeout);
         let is_long_outage = session.is_parked() || session.is_closed() || state.predecessor.is_some();
-        let (first, longest) = match is_urgent {
+        let demand = match is_long_outage {
+            _ if !is_urgent => Demand::Standby,
             // The queries of `request_observations` end this backoff when the connector is back.
-            true if is_long_outage && (state.watch.is_connector_absent() || session.streams.is_empty()) => {
-                (500, 30_000)
-            }
-            true if is_long_outage => (20, if is_overloaded { 4000 } else { 1000 }),
-            true if is_overloaded && (session.outage().is_none() || session.streams.is_empty()) => (50, 4000),
-            true if teardown.reason == Reason::Busy => (50, 2000),
-            true => (20, 500),
-            false => (1000, 30_000),
+            true if state.watch.is_connector_absent() || session.streams.is_empty() => Demand::Dormant,
+            true => Demand::LongOutage,
+            false if session.outage().is_none() || session.streams.is_empty() => Demand::Open,
+            false => Demand::Resumption,
         };
-        let longest = Duration::from_millis(longest);
-        let retry_after = Duration::from_millis(teardown.retry_after_ms.into());
-        // The count of failures includes those of a relay's absence, which say nothing about how long it will be busy.
-        let max_delay =
-            if is_urgent && teardown.reason == Reason::Busy { longest.min(4 * retry_after) } else { longest };
-        let first = Duration::from_millis(first) + self.jitter.margin() / 2;
-        state.backoff.record_failure(now, first, max_delay.max(first), &mut self.rng);
-        // An urgent build goes on elsewhere, since the health table has the node that refused.
-        let immediate_count = if teardown.reason == Reason::BufferLimit { LAST_RELAY_ATTEMPT_COUNT } else { 1 };
-        if !is_urgent || (!has_detour && state.backoff.failure_count() > immediate_count) {
-            state.backoff.postpone(now, retry_after.min(longest), &mut self.rng);
-        }
+        state.retries.record_failure(now, (demand, has_detour), teardown, self.jitter.margin(), &mut self.rng);
         let is_connector_missing = is_site_unreachable
             || matches!(
                 teardown.reason,
@@ -293,7 +275,7 @@ impl Client {
             let is_final = matches!(teardown.reason, Reason::SiteOffline | Reason::IdentityLimit | Reason::Refused(_))
                 || is_site_unreachable
                 || (is_full && !has_detour)
-                || (is_connector_missing && state.backoff.failure_count() > LAST_RELAY_ATTEMPT_COUNT);
+                || (is_connector_missing && state.retries.backoff.failure_count() > LAST_RELAY_ATTEMPT_COUNT);
             if is_final && (now > *state.offline_at.get_or_insert(now + SITE_OFFLINE_TIMEOUT) || has_no_replica) {
                 let reason = if is_connector_missing { Reason::SiteOffline } else { teardown.reason };
                 self.fail_requests(now, key, reason);
@@ -313,7 +295,7 @@ impl Client {
         // Path selection takes a node that has already failed only as a last resort.
         teardown.reason == Reason::BufferLimit
             && state.token.is_none()
-            && state.backoff.failure_count() < FULL_RELAY_ATTEMPT_COUNT
+            && state.retries.backoff.failure_count() < FULL_RELAY_ATTEMPT_COUNT
             && teardown.reporter.as_ref().is_some_and(|node| is_dialing || !self.health.has_failed(now, node))
     }
 }

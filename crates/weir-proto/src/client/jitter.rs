@@ -8,10 +8,12 @@ use std::time::Duration;
 
 use weir_directory::health::DEGRADED_DELAY;
 
+use super::TIMEOUT_CHECK_INTERVAL;
 use crate::Instant;
 
 /// Bounds how much later a session leaves a path that has failed. Heartbeats do not wait for the margin.
 const MAX_MARGIN: Duration = Duration::from_secs(1);
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const STALL_HALF_LIFE: Duration = Duration::from_secs(10);
 
 #[derive(Debug, Default)]
@@ -22,6 +24,7 @@ pub(super) struct JitterEstimator {
     stalls: [Duration; 2],
     stalled_at: Instant,
     margin: Duration,
+    poll_at: Instant,
 }
 
 impl JitterEstimator {
@@ -41,8 +44,17 @@ impl JitterEstimator {
         self.stalls.map(|stall| stall.mul_f64((-(now - self.stalled_at).div_duration_f64(STALL_HALF_LIFE)).exp2()))
     }
 
+    /// Returns when a client with something in progress looks again. Everything shares the one wake-up, and a process that
+    /// keeps waking late, as one that runs thousands of busy clients does, wakes less often.
+    pub fn get_poll_time(&mut self, now: Instant) -> Instant {
+        if now >= self.poll_at {
+            self.poll_at = now + (2 * self.get_stall_time(now)).clamp(MIN_POLL_INTERVAL, TIMEOUT_CHECK_INTERVAL);
+        }
+        self.poll_at
+    }
+
     /// Returns how long this process is usually stopped, when it is.
-    pub fn get_stall_time(&self, now: Instant) -> Duration {
+    fn get_stall_time(&self, now: Instant) -> Duration {
         self.get_stalls(now)[1]
     }
 
@@ -79,6 +91,7 @@ mod tests {
         assert_eq!(get_margin_ms(&mut estimator, now), 0);
         estimator.record_lateness(now, Duration::from_millis(200));
         assert_eq!(get_margin_ms(&mut estimator, now), 200);
+        assert_eq!(estimator.get_poll_time(now) - now, Duration::from_millis(400));
         assert_eq!(get_margin_ms(&mut estimator, now + 4 * STALL_HALF_LIFE), 0);
     }
 

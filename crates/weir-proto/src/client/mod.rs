@@ -2,9 +2,7 @@
 
 mod budget;
 mod builder;
-mod copies;
 mod credentials;
-mod degradation;
 mod endorsements;
 mod entries;
 mod failures;
@@ -16,10 +14,10 @@ mod moves;
 mod observations;
 mod opens;
 mod planning;
-mod poll_timer;
 mod predecessors;
 mod refusals;
 mod requests;
+mod retries;
 mod reviews;
 mod risk;
 mod samples;
@@ -44,7 +42,6 @@ use self::{
     jitter::JitterEstimator,
     lookups::Lookups,
     observations::RelayReports,
-    poll_timer::PollTimer,
     requests::{Request, Route},
     samples::SampleReply,
     sessions::SessionState,
@@ -130,12 +127,9 @@ pub struct Client {
     /// For streams that have no session yet.
     memory_account: MemoryAccount,
     build_count: usize,
-    /// How often the timeout of a build has been doubled.
-    timeout_exponent: u32,
     health: HealthTable,
     attempts: AttemptBudget,
     jitter: JitterEstimator,
-    poll_timer: PollTimer,
     pings: Vec<Ping>,
     sample_replies: Vec<SampleReply>,
     subflow_statistics: SubflowStatistics,
@@ -194,11 +188,9 @@ impl Client {
             offline_sites: BTreeMap::new(),
             session_timers: TimerQueue::default(),
             build_count: 0,
-            timeout_exponent: 0,
             health: HealthTable::default(),
             attempts: AttemptBudget::default(),
             jitter: JitterEstimator::default(),
-            poll_timer: PollTimer::default(),
             pings: Vec::new(),
             sample_replies: Vec::new(),
             subflow_statistics: SubflowStatistics::default(),
@@ -276,7 +268,7 @@ impl Client {
         let requests_due_at = self.maintain_requests(now);
         let is_settled = self.maintain_lookups(now) & self.maintain_pings(now);
         self.tick_at = match is_settled {
-            false => self.poll_timer.get_next_time(now),
+            false => self.jitter.get_poll_time(now),
             true if self.attempts.is_congested(now) => {
                 self.attempts.get_congestion_end().min(now + SETTLED_TICK_INTERVAL)
             }

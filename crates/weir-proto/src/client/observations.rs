@@ -157,7 +157,7 @@ impl Client {
             let was_absent = watch.is_connector_absent();
             watch.presence = view.find_presence(connector, process, outage.answered_at.max(process.1));
             if was_absent && !watch.is_connector_absent() {
-                state.backoff = Backoff::default();
+                state.retries.backoff = Backoff::default();
             }
             let replicas = self.directory.mesh().get_connectors(&state.route.site);
             let has_replica = |signed_since| replicas.iter().any(|replica| view.is_attached(replica, signed_since));

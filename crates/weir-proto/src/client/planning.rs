@@ -2,17 +2,18 @@
 
 use std::time::Duration;
 
-use weir_directory::path::{Path, PathModel};
+use weir_directory::{
+    Name,
+    path::{Path, PathModel},
+};
 
-use super::{Client, TIMEOUT_CHECK_INTERVAL, budget::Priority, risk::SUSPECT_OVERLAP};
+use super::{Client, TIMEOUT_CHECK_INTERVAL, budget::Priority, moves::MIN_BYPASS_DELAY, risk::SUSPECT_OVERLAP};
 use crate::{
     Instant,
     endpoint::{MAX_SUBFLOW_COUNT, SessionKey, Subflow, SubflowState, timeouts::RESUME_TIMEOUT},
     wire::Teardown,
 };
 
-/// All subflows must have been suspect for this long before a build is started to bypass them.
-pub(super) const MIN_BYPASS_DELAY: Duration = Duration::from_millis(200);
 const IDLE_BYPASS_DELAY: Duration = Duration::from_secs(1);
 const BYPASS_MEMORY: Duration = Duration::from_secs(10);
 /// Each starts only when the one before it has stalled. Two degraded relays can hold up several.
@@ -33,7 +34,7 @@ impl Client {
             let mut relays = self.get_path(subflow.circuit).into_iter().flat_map(|path| &path.relays);
             relays.any(|relay| self.health.has_gone_silent_since(now, relay, worked_at.max(now - RESUME_TIMEOUT)))
         };
-        let is_degraded = self.sessions[key].degraded_period.allows_bypass(now) && self.is_session_degraded(now, key);
+        let is_degraded = self.sessions[key].retries.allows_bypass(now) && self.is_session_degraded(now, key);
         let get_time = |subflow: &Subflow| match subflow.state {
             _ if self.is_draining(subflow.circuit) => self.circuits[subflow.circuit].move_at,
             _ if subflow.is_reported() || self.is_link_failing(now, self.circuits[subflow.circuit].link) => {
@@ -50,20 +51,20 @@ impl Client {
     /// Starts the build that the session needs next, if any. Returns when to decide again.
     pub(super) fn plan_builds(&mut self, now: Instant, key: SessionKey) -> Instant {
         if self.is_session_degraded(now, key) {
-            self.sessions[key].degraded_period.record_degradation(now);
+            self.sessions[key].retries.record_degradation(now);
         }
         // For a further one, the connector would destroy a subflow that is only late, and that the session may move to.
         let may_work = |it: &&Subflow| !it.is_reported() && !self.is_link_failing(now, self.circuits[it.circuit].link);
         if self.engine.sessions[key].subflows.iter().filter(may_work).count() + self.sessions[key].builds.len()
             >= MAX_SUBFLOW_COUNT
         {
-            return self.poll_timer.get_next_time(now);
+            return self.jitter.get_poll_time(now);
         }
         let urgent_at = self.get_urgent_time(now, key);
         if now >= urgent_at {
             self.start_urgent_build(now, key, urgent_at);
             // Each event of a link wakes all sessions.
-            return if self.is_online() { self.poll_timer.get_next_time(now) } else { now + TIMEOUT_CHECK_INTERVAL };
+            return if self.is_online() { self.jitter.get_poll_time(now) } else { now + TIMEOUT_CHECK_INTERVAL };
         }
         urgent_at.min(self.continue_review(now, key))
     }
@@ -75,7 +76,7 @@ impl Client {
         let has_token = now >= self.attempts.get_ready_time(now, Priority::Urgent);
         // Two builds of a new session could reach different connectors.
         let is_first_pending = state.token.is_none() && !state.builds.is_empty();
-        if !state.backoff.is_due(now)
+        if !state.retries.backoff.is_due(now)
             || !self.can_start_build(true)
             || is_first_pending
             || self.engine.is_rebuild_deferred(now, key)
@@ -89,7 +90,7 @@ impl Client {
             self.record_stall(now, build);
         }
         let state = &self.sessions[key];
-        if pending.is_some() && state.builds.len() == 1 && state.backoff.failure_count() == 0 {
+        if pending.is_some() && state.builds.len() == 1 && state.retries.backoff.failure_count() == 0 {
             return;
         }
         let (mut rng, model) = (self.fork_rng(), self.create_urgent_model(now, key));
@@ -141,8 +142,17 @@ impl Client {
         }
         // An alternative that answers now and then must not displace the new circuit.
         for subflow in session.subflows[1..].iter().filter(|it| is_degraded || it.is_suspect()) {
-            self.circuits[subflow.circuit].avoidance.extend_to(now + BYPASS_MEMORY);
+            self.circuits[subflow.circuit].history.avoidance.extend_to(now + BYPASS_MEMORY);
         }
+    }
+
+    /// Lists the relays of each late subflow of the session, and those that each stalled build has reached.
+    fn list_late_circuits(&self, now: Instant, key: SessionKey) -> Vec<&[Name]> {
+        let late = self.list_conditions(now, key).into_iter().filter(|it| it.is_suspect() || it.is_degraded());
+        let stalled = self.sessions[key].builds.iter().filter(|&&build| self.circuits[build].is_stalled);
+        let get_reached =
+            |&build| Some(&self.get_path(build)?.relays[..3.min(self.engine.circuits[build].layers.len() + 1)]);
+        late.map(|it| it.relays).chain(stalled.filter_map(get_reached)).collect()
     }
 
     /// The session's subflows may all have failed with one relay or region.

@@ -339,7 +339,7 @@ impl Client {
         }
         let is_waiting =
             !self.unresolved_streams.is_empty() || (offline_timeout.is_some() && !self.requests.is_empty());
-        if is_waiting { self.poll_timer.get_next_time(now) } else { check_at }
+        if is_waiting { self.jitter.get_poll_time(now) } else { check_at }
     }
 
     /// Refuses the streams of a session that never reached a connector.

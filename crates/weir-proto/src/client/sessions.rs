@@ -6,13 +6,12 @@ use rand::RngExt;
 use weir_directory::{Name, path::Path};
 
 use super::{
-    Client, Route, copies::CopyPolicy, degradation::DegradedPeriod, moves::MoveHistory, observations::ConnectorWatch,
-    requests::OpenBackoff, reviews::Review,
+    Client, Route, moves::MovePolicy, observations::ConnectorWatch, requests::OpenBackoff, retries::BuildRetries,
+    reviews::ReviewSchedule,
 };
 use crate::{
     Instant,
     endpoint::{CircuitKey, SessionKey, timeouts::RESUME_TIMEOUT},
-    time::Backoff,
     wire::{Lease, Outcome, Reason},
 };
 
@@ -26,13 +25,10 @@ pub(super) struct SessionState {
     /// Circuits that are not subflows yet.
     pub builds: Vec<CircuitKey>,
     pub next_subflow_id: u32,
-    /// Spaces builds after failed ones.
-    pub backoff: Backoff,
+    pub retries: BuildRetries,
     pub open_backoff: OpenBackoff,
-    pub degraded_period: DegradedPeriod,
-    pub review: Review,
-    pub moves: MoveHistory,
-    pub copies: CopyPolicy,
+    pub review: ReviewSchedule,
+    pub moves: MovePolicy,
     /// When builds that find no connector stop being repeated. The first such build sets it.
     pub offline_at: Option<Instant>,
     pub watch: ConnectorWatch,
@@ -63,12 +59,10 @@ impl Client {
             is_accepting: true,
             builds: Vec::new(),
             next_subflow_id: 0,
-            backoff: Backoff::default(),
+            retries: BuildRetries::default(),
             open_backoff: OpenBackoff::default(),
-            degraded_period: DegradedPeriod::default(),
-            review: Review::default(),
-            moves: MoveHistory::default(),
-            copies: CopyPolicy::default(),
+            review: ReviewSchedule::default(),
+            moves: MovePolicy::default(),
             offline_at: None,
             watch: ConnectorWatch::default(),
             withdraw_at: None,

@@ -58,7 +58,7 @@ impl Client {
             if self.sessions.is_empty() && !self.lookups.second_link_demand.is_running(now) { 1 } else { 2 };
         let has_surplus = self.close_unused_links(now, kept_count);
         let has_late_link = self.links.iter().any(|(_, link)| link.get_health(now) == LinkHealth::Late);
-        let check_at = if has_late_link { self.poll_timer.get_next_time(now) } else { now + TIMEOUT_CHECK_INTERVAL };
+        let check_at = if has_late_link { self.jitter.get_poll_time(now) } else { now + TIMEOUT_CHECK_INTERVAL };
         let good: Vec<_> = self.entries.list.iter().filter(|it| self.is_good(now, it)).map(|it| &it.name).collect();
         if good.len() < if self.attempts.is_congested(now) { 1 } else { kept_count } {
             return check_at.min(self.continue_search(now, !good.is_empty()));

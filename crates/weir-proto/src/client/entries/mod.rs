@@ -20,6 +20,7 @@ use weir_directory::{
 use self::search::Search;
 use super::{
     Client,
+    moves::get_far_limit,
     refusals::{REFUSAL_QUORUM, Refusals},
     risk::RiskView,
 };
@@ -38,7 +39,6 @@ const IDLE_HEARTBEAT: Duration = Duration::from_secs(25);
 const MIN_REPLACEMENT_SILENCE: Duration = Duration::from_secs(1);
 /// See [`Client::get_drain_time`].
 const DRAIN_FACTOR: u32 = 8;
-const SLOW_LINK_MARGIN: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub(super) struct Entries {
@@ -168,7 +168,7 @@ impl Client {
         let others = self.entries.list.iter().filter(|entry| self.is_good(now, entry) && !entry.is_late);
         let mut measured = others.filter_map(|entry| self.links.get(entry.link)).filter(|it| it.min_rtt().is_some());
         link.min_rtt().is_some()
-            && measured.any(|other| excess > 4 * other.rtt() + 3 * SLOW_LINK_MARGIN + self.jitter.margin())
+            && measured.any(|other| excess > get_far_limit(get_far_limit(other.rtt())) + self.jitter.margin())
     }
 
     /// Whether any relay can be heard.
@@ -231,6 +231,11 @@ impl Client {
         links.filter_map(Link::min_rtt).chain(measured).min().unwrap_or(UNKNOWN_RTT)
     }
 
+    /// Returns the RTT of `link` with a healthy entry relay.
+    pub(super) fn estimate_access_rtt(&self, link: LinkId) -> Duration {
+        self.links.get(link).and_then(|link| link.min_rtt()).unwrap_or(UNKNOWN_RTT) + self.get_access_delay()
+    }
+
     /// Returns the delay in the access link's queue, which all links share.
     pub(super) fn get_access_delay(&self) -> Duration {
         let links = self.links.iter().map(|(_, link)| link).filter(|link| !link.is_silent());
@@ -254,7 +259,7 @@ impl Client {
         let get_excess_delay = |entry: &Entry| self.links.get(entry.link)?.get_excess_delay(now);
         // The access link's queue delays all links alike.
         let lowest_excess = self.entries.list.iter().filter(is_usable).filter_map(get_excess_delay).min();
-        let max_excess = lowest_excess.map(|excess| 2 * excess + SLOW_LINK_MARGIN + self.jitter.margin());
+        let max_excess = lowest_excess.map(|excess| get_far_limit(excess) + self.jitter.margin());
         let best = self.entries.list.iter().filter(is_usable).min_by_key(|entry| {
             // Doubtful entries take turns, because the nearest may be one from which no path exists.
             let is_doubtful = !self.is_good(now, entry) || entry.is_late || get_excess_delay(entry) > max_excess;

@@ -1,87 +1,35 @@
 //! Decides which circuits a session needs: a short one, a hedge that shares no relay with it, and a third if those two
 //! could fail together or keep losing packets. See `journal/path-selection.md`.
 
+mod schedule;
+
 use std::time::Duration;
 
-use rand::RngExt;
 use weir_directory::{
     Name,
     path::{Path, PathCost, PathModel, Risk, find_common_points, is_clearly_lower},
 };
 
+use self::schedule::FIRST_INTERVAL;
+pub(super) use self::schedule::ReviewSchedule;
 use super::{Client, TIMEOUT_CHECK_INTERVAL, budget::Priority, builder::STATUS_MAX_AGE};
 use crate::{
     Instant,
     endpoint::{SessionKey, Subflow},
     link::LinkId,
+    time::Timer,
 };
 
-/// The interval between reviews grows fourfold. After a move or a loss it starts again, and only doubles.
-const FIRST_REVIEW_INTERVAL: Duration = Duration::from_secs(2);
-/// A review costs a status query of a few kilobytes, which a metered link pays for.
-const LONGEST_REVIEW_INTERVAL: Duration = Duration::from_secs(15 * 60);
-/// After a failure, a session in use waits this long and up to four times more before it replaces a circuit. That
-/// leaves the relays to the sessions that have none. An idle session waits four times as long.
-const REBUILD_HOLD: Duration = Duration::from_millis(500);
 /// How long a review waits for a link to a better entry relay, beyond the round trips of its dial.
 const ENTRY_WAIT: Duration = Duration::from_secs(2);
-/// After a failure, this many reviews of an idle session, which take 30 to 60 s, only restore its hedge.
-const ESSENTIAL_REVIEW_COUNT: u32 = 5;
-/// A session that a failure has put on a longer path looks this often for the short one, for about ten minutes.
-const DETOUR_REVIEW_INTERVAL: Duration = Duration::from_secs(12);
-const DETOUR_REVIEW_COUNT: u32 = 64;
 /// How long an overload defers the review of a session in use that has no disjoint standby.
 const MAX_STANDBY_DEFERRAL: Duration = Duration::from_secs(10);
-const ROLE_COUNT: usize = 3;
-
-/// A pass over the roles of a session's subflows, each of which may get a better circuit.
-#[derive(Default)]
-pub(super) struct Review {
-    due_at: Instant,
-    /// The index of the subflow that is considered next.
-    role: usize,
-    completed_count: u32,
-    /// Whether the session was in use at the failure that this review follows, if any.
-    was_in_use: Option<bool>,
-    /// The lowest expected RTT that the preferred subflow has had at the end of a review.
-    lowest_delay: Option<Duration>,
-    /// The relay that was dialed for this role, and until when it is waited for.
-    awaited_entry: Option<(Name, Instant)>,
-    /// Copies have masked losses, and a third subflow would mask more.
-    pub needs_third: bool,
-}
-
-impl Review {
-    fn may_improve(&self, is_in_use: bool) -> bool {
-        self.was_in_use.is_none_or(|was_in_use| was_in_use && is_in_use)
-            || self.needs_third
-            || self.completed_count >= ESSENTIAL_REVIEW_COUNT
-    }
-
-    pub fn request_third(&mut self, now: Instant) {
-        if !std::mem::replace(&mut self.needs_third, true) {
-            self.due_at = self.due_at.min(now);
-        }
-    }
-}
 
 impl Client {
     pub(super) fn defer_review(&mut self, now: Instant, key: SessionKey) {
-        let is_in_use = self.engine.sessions[key].is_in_use(now);
-        let due_at = now + REBUILD_HOLD.mul_f64(self.rng.random_range(1.0..5.0)) * if is_in_use { 1 } else { 4 };
-        let due_at = due_at + self.get_drain_time();
-        let review = &mut self.sessions[key].review;
-        // A review that is already waiting after a failure is not postponed by the next.
-        let due_at =
-            if review.completed_count == 0 && now < review.due_at { review.due_at.min(due_at) } else { due_at };
-        *review = Review {
-            due_at,
-            needs_third: review.needs_third,
-            was_in_use: Some(is_in_use),
-            lowest_delay: review.lowest_delay,
-            ..Review::default()
-        };
-        self.wake_session(key, due_at);
+        let (is_in_use, drain_time) = (self.engine.sessions[key].is_in_use(now), self.get_drain_time());
+        self.sessions[key].review.restart(now, is_in_use, drain_time, &mut self.rng);
+        self.wake_session(key, self.sessions[key].review.due_at);
     }
 
     /// Takes the steps of the review that are due. Returns when to continue.
@@ -90,7 +38,8 @@ impl Client {
             && state.builds.is_empty()
             && state.is_accepting | !self.engine.sessions[key].streams.is_empty()
         {
-            let due_at = state.review.due_at.max(state.backoff.retry_time()).max(self.get_review_deferral(now, key));
+            let due_at =
+                state.review.due_at.max(state.retries.backoff.retry_time()).max(self.get_review_deferral(now, key));
             let due_at = due_at.max(self.attempts.get_ready_time(now, Priority::Optional));
             if now < due_at {
                 return due_at;
@@ -102,23 +51,10 @@ impl Client {
             if !is_settled || !self.can_start_build(false) || !self.review_role(now, key) {
                 break;
             }
-            let state = &mut self.sessions[key];
-            let review = &mut state.review;
-            (review.role, review.awaited_entry) = (review.role + 1, None);
-            if review.role == ROLE_COUNT {
-                let factor: u32 = if review.was_in_use.is_some() { 2 } else { 4 };
-                let interval =
-                    (FIRST_REVIEW_INTERVAL * factor.pow(review.completed_count.min(8))).min(LONGEST_REVIEW_INTERVAL);
-                let session = &self.engine.sessions[key];
-                let delay = session.preferred().map_or(Duration::ZERO, |it| self.circuits[it.circuit].delay);
-                let lowest_delay = review.lowest_delay.filter(|_| review.completed_count < DETOUR_REVIEW_COUNT);
-                let lowest_delay = *review.lowest_delay.insert(lowest_delay.map_or(delay, |it| it.min(delay)));
-                let is_detour = is_clearly_lower(lowest_delay, delay) && !session.streams.is_empty();
-                let interval = if is_detour { interval.min(DETOUR_REVIEW_INTERVAL) } else { interval };
-                (review.role, review.completed_count) = (0, review.completed_count + 1);
-                review.due_at = now + interval.mul_f64(self.rng.random_range(0.5..1.0));
-                review.needs_third &= state.copies.is_copying();
-            }
+            let (session, state) = (&self.engine.sessions[key], &mut self.sessions[key]);
+            let delay = session.preferred().map_or(Duration::ZERO, |it| self.circuits[it.circuit].delay);
+            state.review.finish_role(now, delay, !session.streams.is_empty(), &mut self.rng);
+            state.review.needs_third &= state.review.role > 0 || state.moves.is_copying();
         }
         now + TIMEOUT_CHECK_INTERVAL
     }
@@ -130,8 +66,7 @@ impl Client {
         if now >= overload_end || !session.is_in_use(now) || session.preferred().is_none_or(Subflow::is_suspect) {
             return overload_end;
         }
-        let paths: Vec<_> = (0..2).filter_map(|index| self.get_subflow_path(key, index)).collect();
-        if find_common_points(&self.directory, &paths).0.is_empty() {
+        if find_common_points(&self.directory, &self.list_subflow_paths(key, 2)).0.is_empty() {
             return overload_end;
         }
         overload_end.min(state.review.due_at.max(state.created_at) + MAX_STANDBY_DEFERRAL)
@@ -144,7 +79,7 @@ impl Client {
     }
 
     fn create_role_model(&self, now: Instant, key: SessionKey, role: usize) -> PathModel<'_> {
-        let others = (0..role).filter_map(|index| self.get_subflow_path(key, index)).collect();
+        let others = self.list_subflow_paths(key, role);
         // Copies need a short third path more than the session needs a distant one.
         self.create_model(now, others, role == 2 && !self.sessions[key].review.needs_third, false)
     }
@@ -155,11 +90,25 @@ impl Client {
         if role == 0 || !self.config.standby_circuits || session.subflows.len() < role {
             return role == 0;
         }
-        let paths: Vec<_> = (0..role).filter_map(|index| self.get_subflow_path(key, index)).collect();
-        let (relays, regions) = find_common_points(&self.directory, &paths);
+        let (relays, regions) = find_common_points(&self.directory, &self.list_subflow_paths(key, role));
         let has_common_point = (!relays.is_empty() && self.directory.enrolled_relays().nth(3).is_some())
             || (!regions.is_empty() && self.directory.mesh().regions().nth(1).is_some());
         role == 1 || (!session.streams.is_empty() && (review.needs_third || has_common_point))
+    }
+
+    /// Whether `candidate` would carry the session through a failure that takes both other subflows, or its copies.
+    pub(super) fn is_useful_third(&self, key: SessionKey, candidate: &Path) -> bool {
+        let mut paths = self.list_subflow_paths(key, 2);
+        let has_own_entry = paths.iter().all(|path| path.relays[0] != candidate.relays[0]);
+        let (relays, regions) = find_common_points(&self.directory, &paths);
+        paths.push(candidate);
+        let (remaining_relays, remaining_regions) = find_common_points(&self.directory, &paths);
+        (remaining_relays.len(), remaining_regions.len()) < (relays.len(), regions.len())
+            || (has_own_entry && self.sessions[key].review.needs_third)
+    }
+
+    fn list_subflow_paths(&self, key: SessionKey, count: usize) -> Vec<&Path> {
+        (0..count).filter_map(|index| self.get_subflow_path(key, index)).collect()
     }
 
     /// Builds a circuit if one would be clearly better than the subflow at the review's role. Returns `false` while it
@@ -224,11 +173,9 @@ impl Client {
             Some(_) if cost.risk.failed_count > 0 => false,
             // Suspicion is too vague to move a session that works, unless the relay itself has asked.
             Some(old) if role == 0 => {
-                let is_shed = existing.is_some_and(|it| {
-                    self.circuits[it].shedding_relay.is_some() && self.circuits[it].avoidance.is_running(now)
-                });
+                let is_shed = existing.is_some_and(|it| self.circuits[it].history.get_shedding_relay(now).is_some());
                 let has_equal = delays[1..].iter().any(|&(circuit, delay)| {
-                    !self.circuits[circuit].avoidance.is_running(now) && !is_clearly_lower(cost.delay, delay)
+                    !self.circuits[circuit].history.avoidance.is_running(now) && !is_clearly_lower(cost.delay, delay)
                 });
                 let is_relief = is_shed && cost.risk < old.risk && !is_clearly_lower(old.delay, cost.delay);
                 cost.risk <= old.risk && !has_equal && (is_clearly_lower(cost.delay, old.delay) || is_relief)
@@ -246,22 +193,20 @@ impl Client {
     /// Dials `better_entry`, once per role. Returns whether a dial is still worth waiting for.
     fn await_entry(&mut self, now: Instant, key: SessionKey, better_entry: Option<Name>) -> bool {
         if let (None, Some(name)) = (&self.sessions[key].review.awaited_entry, better_entry) {
-            let until = now + ENTRY_WAIT + 3 * self.engine.sessions[key].rtt();
+            let mut timer = Timer::default();
+            timer.set(now + ENTRY_WAIT + 3 * self.engine.sessions[key].rtt());
             self.request_entry(now, &name);
-            self.sessions[key].review.awaited_entry = Some((name, until));
+            self.sessions[key].review.awaited_entry = Some((name, timer));
         }
-        self.sessions[key]
-            .review
-            .awaited_entry
-            .as_ref()
-            .is_some_and(|(name, until)| now < *until && self.is_awaiting_welcome(name))
+        let awaited_entry = self.sessions[key].review.awaited_entry.as_ref();
+        awaited_entry.is_some_and(|(name, timer)| timer.is_running(now) && self.is_awaiting_welcome(name))
     }
 
     fn await_statuses(&mut self, now: Instant, key: SessionKey, link: LinkId) -> bool {
         let site = &self.sessions[key].route.site;
         self.entries.request_statuses(now, link, site, STATUS_MAX_AGE);
         let is_waiting = self.entries.is_awaiting_statuses(link, site);
-        if is_waiting && self.links.get(link).is_some_and(|it| now - it.last_received_at() > FIRST_REVIEW_INTERVAL) {
+        if is_waiting && self.links.get(link).is_some_and(|it| now - it.last_received_at() > FIRST_INTERVAL) {
             self.links.check_liveness(now, link);
         }
         is_waiting
