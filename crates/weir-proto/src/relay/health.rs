@@ -20,7 +20,10 @@ const TAIL_RANK: usize = 3;
 const DELAY_THRESHOLDS_MS: (u16, u16) = (40, 25);
 const LOSS_THRESHOLDS_PERMILLE: (u16, u16) = (10, 3);
 /// Of the jitter that is normal in the network.
-const JITTER_THRESHOLDS_PERCENT: (u32, u32) = (150, 120);
+const JITTER_THRESHOLDS_PERCENT: (u32, u32) = (250, 200);
+/// The same for a delay that stands: each of the last samples has half of that jitter. Stalls leave some pongs on time.
+const STANDING_THRESHOLDS_PERCENT: (u32, u32) = (125, 110);
+const STANDING_SAMPLE_COUNT: usize = 6;
 const LOAD_THRESHOLDS_PERCENT: (u8, u8) = (90, 75);
 /// The score of a backlog rises by 1 in each tick that has one, up to the first value, and otherwise falls by 1.
 const BACKLOG_THRESHOLDS: (u8, u8) = (20, 1);
@@ -36,6 +39,13 @@ const RECORD_LIFETIME: Duration = Duration::from_secs(30);
 
 fn passes_threshold<T: Ord>(value: T, has_passed: bool, (start, end): (T, T)) -> bool {
     value >= if has_passed { end } else { start }
+}
+
+/// Returns the delay above which something is worse than its alternatives, which have `jitter`.
+fn get_threshold(jitter: Duration, standing_ms: u16, has_passed: bool) -> Duration {
+    let is_standing = 2 * Duration::from_millis(standing_ms.into()) > jitter;
+    let (start, end) = if is_standing { STANDING_THRESHOLDS_PERCENT } else { JITTER_THRESHOLDS_PERCENT };
+    jitter * if has_passed { end } else { start } / 100
 }
 
 /// Whether something has had a backlog for seconds.
@@ -98,6 +108,8 @@ struct Record {
     is_suspect: bool,
     /// The worst sample. It rises before the tail does, so a delay that all relays have is normal before any is judged by it.
     peak_ms: u16,
+    /// The best of the latest samples.
+    standing_ms: u16,
     backlog: Backlog,
     /// The accounts that wait now, if the link carries bulk traffic.
     waiting_count: Option<usize>,
@@ -116,6 +128,7 @@ impl Record {
             probed_at,
             is_suspect,
             peak_ms: 0,
+            standing_ms: 0,
             backlog,
             waiting_count,
             impairment,
@@ -127,6 +140,8 @@ impl Record {
         self.delays_ms[self.next_index] = delay.as_millis().try_into().unwrap_or(u16::MAX);
         self.next_index = (self.next_index + 1) % SAMPLE_COUNT;
         let mut delays_ms = self.delays_ms;
+        let latest = delays_ms.iter().cycle().skip(self.next_index + SAMPLE_COUNT - STANDING_SAMPLE_COUNT);
+        self.standing_ms = latest.take(STANDING_SAMPLE_COUNT).copied().min().unwrap_or(0);
         self.peak_ms = delays_ms.into_iter().max().unwrap_or(0);
         self.is_suspect = self.peak_ms >= DELAY_THRESHOLDS_MS.0;
         let tail_ms = *delays_ms.select_nth_unstable(SAMPLE_COUNT - TAIL_RANK).1;
@@ -204,9 +219,8 @@ impl HealthMonitor {
             saturated_kbit_s: self.load.is_persistent.then(|| to_kbit_s(workload.forwarded_bytes_per_second)),
         };
         let was_slow = self.impairment.extra_delay_ms > 0 || self.impairment.loss_permille > 0;
-        let percent = if was_slow { JITTER_THRESHOLDS_PERCENT.1 } else { JITTER_THRESHOLDS_PERCENT.0 };
-        self.impairment =
-            self.measured_impairment.subtract_normal(self.normal_jitter, self.normal_jitter * percent / 100);
+        let threshold = get_threshold(self.normal_jitter, self.get_common_value(|it| it.standing_ms), was_slow);
+        self.impairment = self.measured_impairment.subtract_normal(self.normal_jitter, threshold);
         self.select_probes(now)
     }
 
@@ -256,10 +270,9 @@ impl HealthMonitor {
     /// Leaves out what this relay's own jitter explains, or that of most relays.
     pub fn select_degraded_links(&self) -> impl Iterator<Item = (&Name, Impairment)> {
         let jitter = self.normal_jitter.max(Duration::from_millis(self.get_jitter_ms().into()));
-        let threshold = jitter * JITTER_THRESHOLDS_PERCENT.0 / 100;
-        let links = self.records.iter();
-        links
-            .map(move |(name, record)| (name, record.impairment.subtract_normal(self.normal_jitter, threshold)))
-            .filter(|(_, it)| it.is_degraded())
+        let judge_link = move |record: &Record| {
+            record.impairment.subtract_normal(self.normal_jitter, get_threshold(jitter, record.standing_ms, false))
+        };
+        self.records.iter().map(move |(name, record)| (name, judge_link(record))).filter(|(_, it)| it.is_degraded())
     }
 }

@@ -116,6 +116,7 @@ fn among_stalling_relays_one_that_is_worse_is_left() -> TestResult {
         (Fault::Crash as fn(HostId) -> Fault, seconds(3)),
         (Fault::Pause, seconds(4)),
         (|relay| Fault::Degrade(relay, Degradation::Delay(millis(1000))), seconds(8)),
+        (|relay| Fault::Degrade(relay, Degradation::Delay(millis(300))), seconds(10)),
     ];
     for (seed, (create_fault, timeout)) in (1..).zip(faults) {
         let mut network = Network::start(seed, ALL_ROLES, SHORT_STALLS)?;
