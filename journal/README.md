@@ -6,6 +6,7 @@ Each entry is one design decision: the problem, every option with its numbers, a
 
 - [Leases](leases.md)
 - [One health table, an order of dials, and a budget](health-table.md)
+- [Handing a connector's streams to a new process](handover.md)
 - [Stream resumption](stream-resumption.md)
 - [A session over several subflows](subflows.md)
 - [Subflows of an address that the client has left](stale-subflows.md)
@@ -48,6 +49,7 @@ Each entry is one design decision: the problem, every option with its numbers, a
 - [A connector's dependencies: DNS, services, descriptors and its log](connector-targets.md)
 - [Stream opens at a connector](stream-opens.md)
 - [Local interfaces](local-interfaces.md)
+- [Naming the part of a path that limits a transfer](path-diagnosis.md)
 
 ## Dialing
 
@@ -58,6 +60,8 @@ Each entry is one design decision: the problem, every option with its numbers, a
 ## Control plane
 
 - [The controller](controller.md)
+- [The controllers' log](control-log.md)
+- [One access record](access-record.md)
 - [Distributing the directory](directory-distribution.md)
 - [Signed bytes, typed records and a Merkle trie](signed-records.md)
 - [Proving that a connector is not revoked](endorsements.md)
