@@ -12,6 +12,7 @@ pub mod datagram;
 pub mod directory;
 pub mod dns;
 pub mod http;
+pub mod json_api;
 pub mod link;
 pub mod record;
 pub mod snapshot;
@@ -43,6 +44,7 @@ pub const TARGETS: &[Target] = list_targets!(
     record,
     snapshot,
     socks,
+    json_api,
     staff_list,
     tun_packet,
     websocket

@@ -113,6 +113,8 @@ pub(crate) struct Device {
     pub generation: u64,
     /// `None` if only a directory has shown the enrollment. The device's next renewal supplies them.
     pub keys: Option<PublicKeys>,
+    /// An admin's API token, which is a device without keys.
+    pub token_hash: Option<[u8; 32]>,
     /// These two are of the newest credential that the log records. Renewals of unexpired credentials are not logged.
     pub key_index: u32,
     pub expires_at: UnixSeconds,
@@ -208,7 +210,7 @@ impl Device {
 
     /// Creates a device that only a directory shows.
     pub fn create_unrecorded(generation: u64, keys: Option<PublicKeys>) -> Self {
-        Self { name: Self::get_default_name(), generation, keys, key_index: 0, expires_at: 0 }
+        Self { name: Self::get_default_name(), generation, keys, token_hash: None, key_index: 0, expires_at: 0 }
     }
 }
 

@@ -20,6 +20,10 @@ const MAX_LIFETIME: Duration = Duration::from_secs(3650 * DAY.as_secs());
 #[serde(default, deny_unknown_fields)]
 pub struct ControllerConfig {
     pub listen: SocketAddr,
+    /// The PEM certificate chain for HTTPS. The JSON API is served only with one.
+    pub certificate_file: Option<PathBuf>,
+    /// The PEM private key of `certificate_file`.
+    pub key_file: Option<PathBuf>,
     /// A `postgres://` or `sqlite://` URL. The default is the SQLite file `controller.db` in the state directory.
     pub database: Option<String>,
     #[serde(with = "humantime_serde")]
@@ -54,6 +58,8 @@ impl Default for ControllerConfig {
     fn default() -> Self {
         Self {
             listen: (Ipv4Addr::UNSPECIFIED, 443).into(),
+            certificate_file: None,
+            key_file: None,
             database: None,
             credential_lifetime: 30 * DAY,
             renewal_grace_period: 180 * DAY,
@@ -76,6 +82,11 @@ impl ControllerConfig {
             .and(check_lifetime("controller.admin_credential_lifetime", self.admin_credential_lifetime))
             .and(check_lifetime("controller.access_retention", self.access_retention))
             .map_err(Error::InvalidConfig)?;
+        if self.certificate_file.is_some() != self.key_file.is_some() {
+            return Err(Error::InvalidConfig(
+                "controller.certificate_file and controller.key_file need each other".into(),
+            ));
+        }
         match self.get_postgresql_url() {
             Some(url) => PostgreSqlUrl::check_syntax(url).map_err(describe_invalid_database),
             None => self.check_database_url(),

@@ -197,6 +197,7 @@ impl Transaction<'_> {
             name: device_name.cloned().unwrap_or_else(Device::get_default_name),
             generation,
             keys: Some(keys),
+            token_hash: None,
             key_index: self.authority.chain().newest_index(),
             expires_at: self.now + self.config.credential_lifetime.as_secs(),
         });

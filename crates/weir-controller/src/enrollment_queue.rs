@@ -10,7 +10,7 @@ use tokio::{
     sync::{Mutex, oneshot},
     time::{Instant, sleep_until},
 };
-use weir_directory::{Credential, Name, Role, SignedCredential};
+use weir_directory::{Credential, Directory, Name, Role, Scope, SignedCredential, Update};
 use weir_enrollment::api::{EnrollRequest, Grant, Refusal};
 
 use crate::{
@@ -47,6 +47,8 @@ pub(crate) struct EnrollmentQueue {
     waiting: std::sync::Mutex<VecDeque<Waiter>>,
     /// Locked by the caller that commits the next batch.
     last_commit_at: Mutex<Option<Instant>>,
+    /// The whole public directory, which each new client gets.
+    public_update: std::sync::Mutex<Option<Arc<Update>>>,
 }
 
 impl EnrollmentQueue {
@@ -76,8 +78,18 @@ impl EnrollmentQueue {
             signed_credential: snapshot.authority.sign_credential(credential),
             chain: snapshot.authority.chain().clone(),
             controllers: snapshot.authority.controllers.clone(),
-            directory: is_behind.then(|| snapshot.directory.create_update(held_version, role.into())),
+            directory: is_behind.then(|| self.get_update(&snapshot.directory, held_version, role.into())),
         })
+    }
+
+    fn get_update(&self, directory: &Directory, held_version: u64, scope: Scope) -> Arc<Update> {
+        let create_update = || Arc::new(directory.create_update(held_version, scope));
+        if held_version > 0 || scope != Scope::Public {
+            return create_update();
+        }
+        let mut cached = self.public_update.lock().unwrap_or_else(PoisonError::into_inner);
+        cached.take_if(|update| update.head != *directory.head());
+        cached.get_or_insert_with(create_update).clone()
     }
 
     async fn submit_request(

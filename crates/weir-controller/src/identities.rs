@@ -178,7 +178,7 @@ impl Inventory {
             let contact = self.contacts.get(&(name.clone(), device.generation));
             let expires_at = contact.map_or(device.expires_at, |contact| contact.expires_at);
             let state = match expires_at {
-                _ if device.keys.is_none() => IdentityState::Unknown,
+                _ if device.keys.is_none() && device.token_hash.is_none() => IdentityState::Unknown,
                 // A directory or version 0.1.0 has recorded no expiry.
                 0 => IdentityState::Enrolled,
                 _ if expires_at > self.now => IdentityState::Enrolled,
@@ -210,7 +210,10 @@ impl Transaction<'_> {
     /// Returns the account of an invited or enrolled technician.
     pub fn require_technician(&self, name: &Name, line: Option<u64>) -> Result<Account, Refusal> {
         let account = self.get_account(name).filter(|account| account.get_active_kind() == Some(Kind::Technician));
-        account.cloned().ok_or_else(|| refuse_input(line, format!("{name:?} is not an invited or enrolled technician")))
+        let message = || format!("{name:?} is not an invited or enrolled technician");
+        account
+            .cloned()
+            .ok_or_else(|| if line.is_some() { refuse_input(line, message()) } else { Refusal::NotFound(message()) })
     }
 
     /// Sets the groups of a technician and of the name's unused tokens.
@@ -231,7 +234,7 @@ impl Transaction<'_> {
             return Err(refuse_input(None, message));
         }
         if expires_at.is_none() && account.grants.iter().all(|grant| grant.group != id) {
-            return Err(refuse_input(None, format!("{name:?} has no grant of {group:?}")));
+            return Err(Refusal::NotFound(format!("{name:?} has no grant of {group:?}")));
         }
         account.grants.retain(|grant| grant.group != id);
         account.grants.extend(expires_at.map(|expires_at| Grant { group: id, expires_at }));
@@ -287,7 +290,7 @@ impl Transaction<'_> {
         let node = Kind::find_in_topology(&self.contents, name.as_str()).map(Account::new);
         let account = self.get_account(name).cloned().or(node);
         if account.is_none() && self.contents.identities.get(name.as_str()).is_none() && !allow_unknown {
-            return Err(refuse_input(None, format!("no identity is named {name:?}; --force revokes it anyway")));
+            return Err(Refusal::NotFound(format!("no identity is named {name:?}; --force revokes it anyway")));
         }
         let minimum_generation = self.create_generation(name);
         self.contents.identities.insert(name.clone(), IdentityOverride { minimum_generation, groups: None });
@@ -308,7 +311,7 @@ impl Transaction<'_> {
         if account.invitations.extract_if(.., is_match).count() + revoked.len() == 0 {
             let message =
                 format!("{name:?} has no device named {device_name:?}; `weir admin devices {name}` lists them");
-            return Err(refuse_input(None, message));
+            return Err(Refusal::NotFound(message));
         }
         revoked.iter().for_each(|device| self.contents.revoke_device(name, device.generation));
         self.record_audit("revoke-device", name.as_str(), device_name.as_str());

@@ -23,7 +23,7 @@ use weir_enrollment::{
     },
     get_unix_seconds,
 };
-use weir_transport::{HandshakePermit, Incoming, Listener, ListenerConfig};
+use weir_transport::{HandshakePermit, HttpsStream, Incoming, Listener, ListenerConfig};
 
 use crate::{
     admin::api::{ADMIN_PATH, ADMIN_TIMEOUT, AdminRequest, AdminResponse, RequestOptions},
@@ -71,7 +71,8 @@ impl Server {
         state_directory: StateDirectory,
         metrics: Metrics,
     ) -> Result<Self, Error> {
-        let listener_config = ListenerConfig::new([config.listen]);
+        let (certificate_file, key_file) = (config.certificate_file.clone(), config.key_file.clone());
+        let listener_config = ListenerConfig { certificate_file, key_file, ..ListenerConfig::new([config.listen]) };
         check_database_setting(&config, &state_directory)?;
         let controller = Arc::new(Controller::open(config, state_directory).await?.into_serving());
         controller.database.record_backend(&controller.state_directory);
@@ -96,17 +97,16 @@ impl Server {
             report_writes: Semaphore::new(MAX_REPORT_WRITES),
         });
         let (stop_sender, stop_receiver) = watch::channel(());
+        let (api_shared, api_stop_receiver) = (shared.clone(), stop_receiver.clone());
         let handle_link = move |incoming, permit| {
-            let (shared, mut stop_receiver) = (shared.clone(), stop_receiver.clone());
-            async move {
-                tokio::select! {
-                    _ = timeout(2 * ADMIN_TIMEOUT, serve_connection(&shared, incoming, permit)) => {}
-                    _ = stop_receiver.changed() => {}
-                }
-            }
+            let shared = shared.clone();
+            run_until_stopped(stop_receiver.clone(), async move { serve_connection(&shared, incoming, permit).await })
+        };
+        let handle_https = move |stream, permit| {
+            run_until_stopped(api_stop_receiver.clone(), serve_json_connection(api_shared.clone(), stream, permit))
         };
         tokio::select! {
-            () = listener.serve(handle_link) => {}
+            () = listener.serve_with_https(handle_link, handle_https) => {}
             () = maintenance.run() => {}
             never = controller.enforce_access_retention() => match never {},
             () = shutdown => {}
@@ -135,6 +135,29 @@ struct Caller<'a> {
     permit: HandshakePermit,
     /// The log's, from before the TLS handshake.
     start_version: u64,
+}
+
+async fn run_until_stopped(mut stop_receiver: watch::Receiver<()>, connection: impl Future<Output = ()>) {
+    tokio::select! {
+        _ = timeout(2 * ADMIN_TIMEOUT, connection) => {}
+        _ = stop_receiver.changed() => {}
+    }
+}
+
+async fn serve_json_connection(shared: Arc<Shared>, stream: HttpsStream, permit: HandshakePermit) {
+    let answer_request = |request| async {
+        let response = shared.controller.answer_json_request(request, || permit.release()).await;
+        let label = match response.status() {
+            StatusCode::OK => "ok",
+            StatusCode::SERVICE_UNAVAILABLE => "unavailable",
+            _ => "refused",
+        };
+        shared.metrics.requests.get_or_create(&[("endpoint", "api"), ("result", label)]).inc();
+        response
+    };
+    if let Err(error) = serve_request(stream, |request| (false, answer_request(request))).await {
+        tracing::debug!(event = "connection_failed", %error);
+    }
 }
 
 async fn serve_connection(shared: &Shared, incoming: Incoming, permit: HandshakePermit) {

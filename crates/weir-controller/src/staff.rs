@@ -29,6 +29,19 @@ pub struct SyncRequest {
     pub is_first_list_unlimited: bool,
 }
 
+impl SyncRequest {
+    /// Sets the missing limits for a run that nobody confirms: 10, or 5% of the rows if that is more.
+    pub(crate) fn with_default_limits(self) -> Self {
+        let limit = Some((self.roster.invitees.len() / 20).max(10));
+        Self {
+            max_revocations: self.max_revocations.or(limit),
+            max_grants: self.max_grants.or(limit),
+            is_first_list_unlimited: self.max_grants.is_none(),
+            ..self
+        }
+    }
+}
+
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct SyncReply {
     pub changes: Vec<Change>,
@@ -61,6 +74,11 @@ impl Transaction<'_> {
             let describe_kind = || format!("{:?} is {}, not a technician", invitee.name, kind.get_noun_phrase());
             (kind != Kind::Technician).then(describe_kind)
         })?;
+        if staff.len() > 1 && staff.iter().all(|(_, _, groups)| groups.is_empty()) {
+            let message =
+                format!("none of the {} technicians has a group, which would end everyone's access", staff.len());
+            return Err(refuse_input(None, message));
+        }
         let plan = self.plan_sync(&staff, request.allow_reinstatement);
         if !is_approved(&plan.reply.changes) {
             return Ok(plan.reply);

@@ -4,7 +4,7 @@
 //! `Result<_, Refusal>`. A caller's credential travels in the `Authorization` header, so that the controller can
 //! check it before it reads a large body. A reply body may start with [`HEARTBEAT`] bytes.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use data_encoding::BASE64;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -57,7 +57,7 @@ pub struct Grant {
     pub chain: KeyChain,
     pub controllers: Vec<String>,
     /// After an enrollment, the whole directory. After a client's renewal, what the client lacks of it.
-    pub directory: Option<Update>,
+    pub directory: Option<Arc<Update>>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -167,6 +167,9 @@ pub enum Refusal {
     /// The admin's role does not allow the request.
     #[error("{0}")]
     Forbidden(String),
+    /// The name or device that the request concerns does not exist.
+    #[error("{0}")]
+    NotFound(String),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

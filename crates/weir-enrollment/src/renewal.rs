@@ -225,7 +225,7 @@ fn require_identity(state_directory: &StateDirectory) -> Result<Identity, Error>
 
 fn split_grant(keys: NodeKeys, grant: Grant) -> (Identity, Option<Update>) {
     let Grant { signed_credential, chain, controllers, directory } = grant;
-    (Identity { keys, signed_credential, chain, controllers }, directory)
+    (Identity { keys, signed_credential, chain, controllers }, directory.map(Arc::unwrap_or_clone))
 }
 
 pub(crate) fn save_grant(state_directory: &StateDirectory, keys: NodeKeys, grant: Grant) -> Result<Identity, Error> {

@@ -77,6 +77,8 @@ pub enum AdminRequest {
     SkipCatchUpWithKey { signature: Signature },
     ListAccesses(AccessFilter),
     ShowUser { name: Name },
+    GetIdentity { name: Name },
+    AddToken { name: Name, role: AdminRole, secret_hash: [u8; 32], lifetime: Option<Duration> },
     ListDevices { name: Option<Name> },
     RevokeDevice { name: Name, device: Name },
     SetGrant { name: Name, group: Name, duration: Option<Duration> },
@@ -84,13 +86,14 @@ pub enum AdminRequest {
 }
 
 impl AdminRequest {
-    pub(crate) fn is_read_only(&self) -> bool {
+    pub fn is_read_only(&self) -> bool {
         matches!(
             self,
             Self::GetStatus
                 | Self::GetTopology
                 | Self::List { .. }
                 | Self::ListDevices { .. }
+                | Self::GetIdentity { .. }
                 | Self::ListNodes
                 | Self::ListServices
                 | Self::ListSessions { .. }
@@ -115,6 +118,15 @@ pub enum Approval<T> {
 }
 
 impl<T: PartialEq + Default> Approval<T> {
+    /// Without a flag, it approves only what needs no confirmation.
+    pub(crate) fn from_flags(is_dry_run: bool, is_confirmed: bool) -> Self {
+        match (is_dry_run, is_confirmed) {
+            (true, _) => Self::DryRun,
+            (false, true) => Self::Anything,
+            (false, false) => Self::Exactly(T::default()),
+        }
+    }
+
     pub(crate) fn allows(&self, effects: &T) -> bool {
         match self {
             Self::DryRun => false,

@@ -119,6 +119,16 @@ pub enum AdminCommand {
         #[arg(long)]
         offline: bool,
     },
+    /// Print a new token for the JSON API; `revoke NAME` ends it
+    AddToken {
+        name: Name,
+        /// What the token may do
+        #[arg(long, value_enum)]
+        role: AdminRole,
+        /// How long it is valid, such as 30days [default: controller.admin_credential_lifetime]
+        #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+        lifetime: Option<Duration>,
+    },
     /// Sign with a new key from now on; nodes renew their credentials by themselves
     RotateKey,
     /// Refuse credentials that are signed by any key but the newest

@@ -3,7 +3,7 @@
 use weir_directory::Name;
 use weir_enrollment::api::Refusal;
 
-use super::{api::AdminRequest, authentication::check_admin, certificate::AdminCertificate};
+use super::{api::AdminRequest, api_token::ApiToken, authentication::check_admin, certificate::AdminCertificate};
 use crate::{
     account::{AdminRole, Kind},
     fleet::format_variant,
@@ -14,12 +14,14 @@ use crate::{
 #[derive(Clone, Copy)]
 pub(crate) enum Principal<'a> {
     Certificate(&'a AdminCertificate),
+    Token(&'a ApiToken),
 }
 
 impl Principal<'_> {
     pub fn get_name(&self) -> &Name {
         match self {
             Self::Certificate(certificate) => &certificate.body.name,
+            Self::Token(token) => &token.name,
         }
     }
 
@@ -27,6 +29,7 @@ impl Principal<'_> {
     pub fn authorize(&self, snapshot: &Snapshot, request: &AdminRequest) -> Result<(), Refusal> {
         let role = match self {
             Self::Certificate(certificate) => check_admin(snapshot, certificate).map(|_| certificate.get_role())?,
+            Self::Token(token) => token.check(snapshot)?,
         };
         let (required, operation) = get_required_role(snapshot, request);
         if role >= required {

@@ -19,6 +19,7 @@ use super::{
         Invitee, IssuedToken, Kind, NetworkStatus, RequestOptions, Roster, SKIP_CONTEXT, SyncRequest,
         compute_preview_digest,
     },
+    api_token::ApiToken,
     arguments::{AdminArgs, AdminCommand, ApprovalArgs, InviteArgs, RosterArgs, SyncArgs},
     credential::AdminCredential,
     offline::check_offline_name,
@@ -117,6 +118,7 @@ impl AdminRun<'_> {
             AdminCommand::AddAdmin { name, output, role, offline } => {
                 return self.add_admin(name, role, &output, offline).await;
             }
+            AdminCommand::AddToken { name, role, lifetime } => return self.add_token(name, role, lifetime).await,
             AdminCommand::Backup { file } => return self.save_backup(&file).await,
             AdminCommand::Status => (AdminRequest::GetStatus, None),
             AdminCommand::SkipCatchUp => {
@@ -358,15 +360,16 @@ impl AdminRun<'_> {
             UNGROUPED_WARNING,
             roster.invitees.iter().filter(|it| it.groups.is_empty()).map(|it| &it.name),
         );
-        let default_limit = args.approval.yes.then_some((roster.invitees.len() / 20).max(10));
+        let SyncArgs { reinstate: allow_reinstatement, max_revocations, max_grants, .. } = args;
         let request = SyncRequest {
             roster,
             lifetime: *lifetime,
-            allow_reinstatement: args.reinstate,
-            max_revocations: args.max_revocations.or(default_limit),
-            max_grants: args.max_grants.or(default_limit),
-            is_first_list_unlimited: args.max_grants.is_none(),
+            allow_reinstatement,
+            max_revocations,
+            max_grants,
+            ..SyncRequest::default()
         };
+        let request = if args.approval.yes { request.with_default_limits() } else { request };
         let mut reply = loop {
             let response =
                 self.send_request(AdminRequest::Sync { request: request.clone(), approval: approval.clone() }).await;
@@ -447,6 +450,16 @@ impl AdminRun<'_> {
         };
         create_file(path, |temporary| credential.save(temporary))?;
         Ok(self.confirm_file("Admin credential", path))
+    }
+
+    async fn add_token(&self, name: Name, role: AdminRole, lifetime: Option<Duration>) -> Result<String, Error> {
+        let (ApiToken { name, secret_hash }, token) = ApiToken::generate(name);
+        self.send_request(AdminRequest::AddToken { name: name.clone(), role, secret_hash, lifetime }).await?;
+        Ok(if self.is_json {
+            format_json(&json!({ "name": name, "role": role, "token": token }))
+        } else {
+            token + "\n"
+        })
     }
 
     fn issue_credential(&self, name: Name, role: AdminRole) -> Result<AdminCredential, Error> {
@@ -565,13 +578,8 @@ impl AdminRun<'_> {
 }
 
 impl ApprovalArgs {
-    /// Without a flag, the first request approves only what needs no confirmation.
-    fn to_approval<T: Default>(self) -> Approval<T> {
-        match self {
-            Self { dry_run: true, .. } => Approval::DryRun,
-            Self { yes: true, .. } => Approval::Anything,
-            _ => Approval::Exactly(T::default()),
-        }
+    fn to_approval<T: Default + PartialEq>(self) -> Approval<T> {
+        Approval::from_flags(self.dry_run, self.yes)
     }
 }
 

@@ -170,8 +170,12 @@ impl Controller {
         let snapshot = self.get_snapshot();
         let mut unrenewed = self.load_inventory(None).await?.list_devices(None);
         unrenewed.retain(|device| {
-            matches!(device.state, IdentityState::Enrolled | IdentityState::Unknown)
-                && device.key_index != Some(snapshot.authority.chain().newest_index())
+            // An API token has no signature.
+            let is_older = device.key_index.is_some_and(|index| index < snapshot.authority.chain().newest_index());
+            match device.state {
+                IdentityState::Enrolled => is_older,
+                state => state == IdentityState::Unknown && (is_older || device.key_index.is_none()),
+            }
         });
         let mut reasons = Vec::from_iter(unrenewed.first().map(|example| format!(
             "credentials signed by an older key: {}, among them {:?}; --force cuts nodes off until they renew, and admins for good",
@@ -244,6 +248,11 @@ impl Transaction<'_> {
                 names.iter().try_for_each(|name| self.revoke(name, *allow_unknown))?;
             }
             (AdminRequest::RevokeDevice { name, device }, _) => self.revoke_device(name, device)?,
+            (AdminRequest::AddToken { name, role, secret_hash, lifetime }, _) => {
+                let lifetime = lifetime.unwrap_or(self.config.admin_credential_lifetime);
+                check_lifetime("the token lifetime", lifetime).map_err(Refusal::InvalidRequest)?;
+                self.add_api_token(name, *role, *secret_hash, self.now + lifetime.as_secs())?;
+            }
             (AdminRequest::RotateKey, _) => {
                 self.authority.rotate_key(SigningKey::generate(&mut rand::rng()));
                 self.record_key_change("rotate-key");

@@ -2,6 +2,7 @@
 
 mod access;
 pub mod api;
+mod api_token;
 mod arguments;
 mod authentication;
 mod authorization;
@@ -10,6 +11,8 @@ mod command;
 mod credential;
 mod execution;
 mod handler;
+mod json_api;
+pub mod json_routes;
 mod offline;
 mod output;
 mod output_file;

@@ -40,14 +40,22 @@ pub(super) fn format_rows<T: TableRow>(rows: &[T], is_json: bool) -> String {
     lines.iter().map(format_line).collect()
 }
 
+fn get_state(problems: &Problems) -> &'static str {
+    if problems.is_empty() { "ready" } else { "degraded" }
+}
+
+pub(super) fn convert_status(status: &NetworkStatus, problems: &Problems) -> serde_json::Value {
+    let mut value = json!(status);
+    value["state"] = json!(if status.catching_up.is_some() { "catching-up" } else { get_state(problems) });
+    value["problems"] = json!(problems);
+    value
+}
+
 pub(super) fn format_status(status: &NetworkStatus, problems: &Problems, is_json: bool) -> String {
-    let state = if problems.is_empty() { "ready" } else { "degraded" };
     if is_json {
-        let mut value = json!(status);
-        value["state"] = json!(if status.catching_up.is_some() { "catching-up" } else { state });
-        value["problems"] = json!(problems);
-        return format_json(&value);
+        return format_json(&convert_status(status, problems));
     }
+    let state = get_state(problems);
     let problems =
         problems.iter().map(|(label, names)| format!("problem      {label}: {}\n", abbreviate_names(names.iter())));
     format!(

@@ -2,13 +2,11 @@
 
 use std::sync::atomic::Ordering;
 
+use weir_directory::Name;
+use weir_enrollment::api::Refusal;
+
 use super::api::{AdminReply, AdminRequest, NetworkStatus, Problems, TopologyEntry};
-use crate::{
-    controller::Controller,
-    error::{Error, refuse_input},
-    key_file,
-    topology::describe_contents,
-};
+use crate::{controller::Controller, error::Error, key_file, topology::describe_contents};
 
 impl Controller {
     /// Returns `None` for a request that needs a transaction.
@@ -27,9 +25,15 @@ impl Controller {
                 identities.retain(|identity| kind.is_none_or(|kind| kind == identity.kind));
                 AdminReply::Identities(identities)
             }
+            AdminRequest::GetIdentity { name } => {
+                let identities = self.load_inventory(Some(name)).await?.list_identities(Some(name));
+                AdminReply::Identities(
+                    Some(identities).filter(|it| !it.is_empty()).ok_or_else(|| describe_absence(name))?,
+                )
+            }
             AdminRequest::ListDevices { name } => {
                 if let Some(name) = name.as_ref().filter(|name| self.get_snapshot().get_account(name).is_none()) {
-                    return Err(refuse_input(None, format!("no identity is named {name:?}")).into());
+                    return Err(describe_absence(name));
                 }
                 AdminReply::Devices(self.load_inventory(name.as_ref()).await?.list_devices(name.as_ref()))
             }
@@ -75,4 +79,8 @@ impl Controller {
         problems.retain(|_, names| !names.is_empty());
         Ok(problems)
     }
+}
+
+fn describe_absence(name: &Name) -> Error {
+    Refusal::NotFound(format!("no identity is named {name:?}")).into()
 }

@@ -157,6 +157,10 @@ impl Config {
             #[cfg(feature = "server")]
             &mut self.relay.key_file,
             #[cfg(feature = "server")]
+            &mut self.controller.certificate_file,
+            #[cfg(feature = "server")]
+            &mut self.controller.key_file,
+            #[cfg(feature = "server")]
             &mut self.admin.credential,
         ];
         for path in paths.into_iter().flatten() {
