@@ -21,16 +21,7 @@ pub const INTERACTIVE_BURST: usize = 16 << 10;
 /// A transfer earns one interactive cell for this many of its own, so that its acknowledgements fit at any rate.
 const BULK_CELLS_PER_EARNED_CELL: usize = 16;
 
-type SharedBuckets = Mutex<foldhash::HashMap<AccountId, Weak<Mutex<SharedState>>>>;
-
-/// What a connector's workers share for one account.
-#[derive(Debug)]
-pub struct SharedState {
-    bucket: TokenBucket,
-    second: u32,
-    /// The links that have sent its paced cells in `second`, and in the one before.
-    link_counts: [u32; 2],
-}
+type SharedBuckets = Mutex<foldhash::HashMap<AccountId, Weak<Mutex<TokenBucket>>>>;
 
 /// Where a worker gets its accounts' allowances.
 #[derive(Debug, Clone)]
@@ -52,9 +43,7 @@ impl AllowanceSource {
             buckets.reserve(kept_count);
         }
         let entry = buckets.entry(account).or_default();
-        let bucket = entry.upgrade().unwrap_or_else(|| {
-            Arc::new(Mutex::new(SharedState { bucket: create_bucket(1), second: 0, link_counts: [0; 2] }))
-        });
+        let bucket = entry.upgrade().unwrap_or_else(|| Arc::new(Mutex::new(create_bucket(1))));
         *entry = Arc::downgrade(&bucket);
         InteractiveAllowance(Bucket::Shared(bucket))
     }
@@ -72,28 +61,15 @@ pub struct InteractiveAllowance(Bucket);
 #[derive(Debug, Clone)]
 enum Bucket {
     Own(TokenBucket),
-    Shared(Arc<Mutex<SharedState>>),
+    Shared(Arc<Mutex<TokenBucket>>),
 }
 
 impl InteractiveAllowance {
     fn use_bucket<R>(&mut self, operation: impl FnOnce(&mut TokenBucket) -> R) -> R {
         match &mut self.0 {
             Bucket::Own(bucket) => operation(bucket),
-            Bucket::Shared(bucket) => operation(&mut bucket.lock().bucket),
+            Bucket::Shared(bucket) => operation(&mut bucket.lock()),
         }
-    }
-
-    /// Each of a connector's links calls this once in each `second` in which it sends the account's paced cells.
-    /// Returns how many do.
-    pub fn add_sending_link(&self, second: u32) -> u32 {
-        let Bucket::Shared(state) = &self.0 else { return 1 };
-        let mut state = state.lock();
-        if second > state.second {
-            state.link_counts = [0, if second == state.second + 1 { state.link_counts[0] } else { 0 }];
-            state.second = second;
-        }
-        state.link_counts[0] += 1;
-        state.link_counts[0].max(state.link_counts[1])
     }
 
     /// Returns how many cells may be sent at `now`.

@@ -16,6 +16,7 @@ pub(crate) struct Scheduler<K> {
     /// Flows that were idle. They go first, for one quantum.
     sparse: SmallQueue<K>,
     backlogged: SmallQueue<K>,
+    quantum: u8,
     sparse_spent: u8,
     backlogged_spent: u8,
     /// Cells of bursts since the last backlogged turn. Bursts take at most every other quantum.
@@ -31,6 +32,7 @@ impl<K> Default for Scheduler<K> {
         Self {
             sparse,
             backlogged,
+            quantum: QUANTUM,
             sparse_spent: 0,
             backlogged_spent: 0,
             burst_spent: 0,
@@ -59,8 +61,17 @@ impl<K: Copy> Scheduler<K> {
         self.extra_quantum_count > 0
     }
 
+    pub fn quantum(&self) -> u8 {
+        self.quantum
+    }
+
+    /// Shortens all turns to `cell_count`, if that is below `QUANTUM`.
+    pub fn set_quantum(&mut self, cell_count: usize) {
+        self.quantum = cell_count.clamp(1, QUANTUM.into()) as u8;
+    }
+
     fn is_sparse_turn(&self) -> bool {
-        !self.sparse.is_empty() && (self.burst_spent < QUANTUM || self.backlogged.is_empty())
+        !self.sparse.is_empty() && (self.burst_spent < self.quantum || self.backlogged.is_empty())
     }
 
     pub fn current(&self) -> Option<K> {
@@ -70,21 +81,21 @@ impl<K: Copy> Scheduler<K> {
     /// Returns how many cells the current flow may send before another can be current. It is at least 1.
     pub fn count_turn_cells(&self) -> u8 {
         match (self.is_sparse_turn(), self.backlogged.is_empty()) {
-            (false, _) => QUANTUM - self.backlogged_spent,
-            (true, true) => QUANTUM - self.sparse_spent,
-            (true, false) => QUANTUM - self.sparse_spent.max(self.burst_spent),
+            (false, _) => self.quantum.saturating_sub(self.backlogged_spent).max(1),
+            (true, true) => self.quantum.saturating_sub(self.sparse_spent).max(1),
+            (true, false) => self.quantum.saturating_sub(self.sparse_spent.max(self.burst_spent)).max(1),
         }
     }
 
     /// Charges `cell_count` cells to the current flow. What exceeds its turn is not carried over.
     pub fn charge_current(&mut self, cell_count: usize, is_in_burst: bool) {
-        let cell_count = cell_count.min(QUANTUM.into()) as u8;
+        let cell_count = cell_count.min(self.quantum.into()) as u8;
         let is_sparse_turn = self.is_sparse_turn();
         let spent = if is_sparse_turn { &mut self.sparse_spent } else { &mut self.backlogged_spent };
         *spent += cell_count;
-        if *spent >= QUANTUM && !is_sparse_turn && self.extra_spent < self.extra_quantum_count {
+        if *spent >= self.quantum && !is_sparse_turn && self.extra_spent < self.extra_quantum_count {
             (self.backlogged_spent, self.burst_spent, self.extra_spent) = (0, 0, self.extra_spent + 1);
-        } else if *spent >= QUANTUM {
+        } else if *spent >= self.quantum {
             let key = self.remove_current();
             let stays_sparse = is_in_burst && self.sparse.len() < MAX_BURST_COUNT;
             let queue = if stays_sparse { &mut self.sparse } else { &mut self.backlogged };
@@ -97,7 +108,7 @@ impl<K: Copy> Scheduler<K> {
 
     /// The same for flows that may be created at any rate. All sparse ones together take at most every other quantum.
     pub fn charge_current_with_sparse_limit(&mut self, cell_count: usize) {
-        let sparse_count = if self.is_sparse_turn() { cell_count.min(QUANTUM.into()) as u8 } else { 0 };
+        let sparse_count = if self.is_sparse_turn() { cell_count.min(self.quantum.into()) as u8 } else { 0 };
         self.charge_current(cell_count, false);
         self.burst_spent = self.burst_spent.saturating_add(sparse_count);
     }
@@ -119,7 +130,7 @@ impl<K: Copy> Scheduler<K> {
             self.sparse.pop_front()
         } else {
             // A flow that has sent nothing does not use up the turn of the backlogged ones.
-            self.burst_spent = self.burst_spent.min(QUANTUM).saturating_sub(self.backlogged_spent);
+            self.burst_spent = self.burst_spent.min(self.quantum).saturating_sub(self.backlogged_spent);
             (self.backlogged_spent, self.extra_spent) = (0, 0);
             self.backlogged.pop_front()
         }

@@ -143,7 +143,11 @@ impl Connector {
             rng: StdRng::from_seed(seed),
             pending_renewal: None,
             drain_announced_at: None,
-            links: LinkTable::for_connector(shared.allowances.clone(), shared.gossip_budget.clone()),
+            links: LinkTable::for_connector(
+                shared.allowances.clone(),
+                shared.port.clone(),
+                shared.gossip_budget.clone(),
+            ),
             circuits: SlotMap::with_key(),
             dispatcher: Dispatcher::new(worker_index),
             messages: Vec::new(),

@@ -33,6 +33,7 @@ use crate::{
     endpoint::{MemoryAccount, reset_rule::Observations},
     gossip::Synchronization,
     handshake::StaticKey,
+    link::{BottleneckEstimate, Port},
     wire::{Reason, Teardown},
 };
 
@@ -49,6 +50,7 @@ pub struct ConnectorShared {
     pub(super) budget: Budget,
     pub(super) gossip_budget: Budget,
     pub(super) allowances: AllowanceSource,
+    pub(super) port: Port,
     /// Counts the circuits on all links.
     pub(super) circuit_count: Budget,
     /// By worker.
@@ -130,6 +132,7 @@ impl ConnectorShared {
             budget,
             gossip_budget: Budget::new(crate::link::ENDPOINT_GOSSIP_BUDGET),
             allowances: AllowanceSource::Connector(Arc::default()),
+            port: Port::default(),
             circuit_count: Budget::new(usize::MAX),
             inboxes: (0..config.worker_count).map(|_| Inbox::default()).collect(),
             registry: Mutex::default(),
@@ -197,6 +200,11 @@ impl ConnectorShared {
 
     pub fn is_synchronized(&self) -> bool {
         self.synchronization.lock().is_synchronized()
+    }
+
+    /// Returns the estimates for what the connector sends, and for what it receives.
+    pub fn get_port_estimates(&self) -> [BottleneckEstimate; 2] {
+        self.port.get_estimates()
     }
 
     pub fn count_sessions(&self) -> usize {

@@ -39,7 +39,7 @@ pub use self::{
     cell_source::Fill,
     gossip_buffer::UpdateSlot,
     liveness::LinkHealth,
-    rate::LinkEstimate,
+    rate::{BottleneckEstimate, LinkEstimate, Port},
     receive::Incoming,
     table::{Action, Dial, LinkEvent, LinkTable},
     urgency::OutputUrgency,

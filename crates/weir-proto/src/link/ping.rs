@@ -19,9 +19,10 @@ impl<T: Copy> Link<T> {
         self.pings.slowest_pong
     }
 
-    /// Returns how many accounts have cells that wait because the path takes no more.
+    /// Returns how many accounts have cells that wait because the path takes no more. At a connector's full port
+    /// they would wait on any relay, so they do not count.
     pub fn count_backlogged_accounts(&self) -> usize {
-        self.shares.schedulers[Class::Paced as usize].len()
+        if self.bulk.get_share_rate().is_finite() { 0 } else { self.shares.schedulers[Class::Paced as usize].len() }
     }
 }
 

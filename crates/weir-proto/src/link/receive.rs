@@ -139,6 +139,14 @@ impl<T: Copy> Link<T> {
             (Item::Frame(Frame::Report { record_counts, delays, is_cpu_saturated }), _) => {
                 Ok(self.bulk.handle_report(now, &record_counts, delays, is_cpu_saturated).map(|()| None)?)
             }
+            (Item::Frame(Frame::Demand(demand)), _) => {
+                self.bulk.handle_demand(demand.limit_weight(self.shares.entries.len()));
+                Ok(None)
+            }
+            (Item::Frame(Frame::Allocation(allocation)), _) if self.peer.role == Role::Connector => {
+                self.bulk.handle_allocation(now, allocation);
+                Ok(None)
+            }
             (Item::Frame(Frame::Retire), Connection::Bulk(_)) => {
                 self.bulk.handle_retire(now, connection, self.is_dialer())?;
                 Ok(None)
@@ -169,6 +177,7 @@ impl<T: Copy> Link<T> {
         let incoming = slot.and_then(|slot| get_circuit(&mut self.circuits, slot)).map(|circuit| {
             is_first = is_paced && accounts.activate_share(&mut self.shares.entries[circuit.share]);
             accounts.record_arrival(now, &self.shares.entries[circuit.share], is_paced, cell_count);
+            self.shares.entries[circuit.share].usages[1].add_cells(is_paced, payloads.len());
             let receiver = &mut circuit.lanes[lane as usize].receiver;
             receiver.skip_idle_time(now, self.liveness.rtt());
             match receiver.accept_cells(&mut self.receiver, lane, uses_floor, cell_count) {
@@ -202,6 +211,7 @@ impl<T: Copy> Link<T> {
             Frame::Head(head) if !self.is_welcomed => self.refusal_head = Some(head),
             Frame::Ping { sent_at, heartbeat_ms } => {
                 self.control.pong = Some((sent_at, now));
+                self.bulk.handle_ping(now, sent_at, self.min_rtt().unwrap_or_default());
                 let interval = Duration::from_millis(heartbeat_ms.into());
                 let has_changed = std::mem::replace(&mut self.peer_heartbeat_interval, interval) != interval;
                 return Ok(has_changed.then_some(Incoming::Heartbeat(interval)));
@@ -210,7 +220,12 @@ impl<T: Copy> Link<T> {
                 let sent_at = Instant::from_micros(sent_at);
                 let Some(rtt) = self.pings.record_pong(now, sent_at) else { return Ok(None) };
                 self.liveness.record_rtt(now, rtt);
-                if self.bulk.handle_pong(now, sent_at, received_at, self.liveness.rtt()) {
+                if self.bulk.handle_pong(
+                    now,
+                    sent_at,
+                    received_at,
+                    (self.liveness.rtt(), self.min_rtt().unwrap_or_default()),
+                ) {
                     // The peer has not closed anything, so a connector must not take a client for dead.
                     return Err(Failure::Local(CloseReason::Silent));
                 }
@@ -258,6 +273,9 @@ impl<T: Copy> Link<T> {
             Frame::Notice { circuit, notice } => {
                 return Ok(self.find_owner(circuit).map(|circuit| Incoming::Notice { circuit, notice }));
             }
+            Frame::Spread { account, percent } if self.peer.role == Role::Connector => {
+                self.shares.set_spread(account, f32::from(percent) / 100.0);
+            }
             Frame::ConnectionRequest { count } => self.bulk.connections.apply_request(count),
             Frame::Gossip { is_last, fragment } => {
                 let gossip = self.incoming_gossip.append_fragment(now, is_last, fragment).map_err(Failure::Local)?;
@@ -279,6 +297,9 @@ impl<T: Copy> Link<T> {
             | Frame::Padding
             | Frame::Paced(_)
             | Frame::Report { .. }
+            | Frame::Demand(_)
+            | Frame::Spread { .. }
+            | Frame::Allocation(_)
             | Frame::Retire
             | Frame::Head(_)
             | Frame::Unknown => {

@@ -10,6 +10,7 @@ use super::{
     accounts::{Accounts, Share, ShareKey},
     credit::{LinkSender, Permit, ShareCredit},
     get_circuit,
+    rate::PACKET_SIZE,
     table::MAX_DEFERRED_COUNT,
 };
 use crate::{
@@ -30,6 +31,10 @@ const CONTENDED_RUN_LENGTH: usize = (1 << 10) / CELL_SIZE;
 /// While a CPU is saturated, a backlogged account's turn is this part of the link's rate, up to the size.
 const SATURATED_TURNS_PER_SECOND: u64 = 50;
 const MAX_SATURATED_QUANTUM_SIZE: usize = 120 << 10;
+
+/// At a full port of a connector, a turn is this much of one client's share, in whole packets.
+const PORT_TURN_SECONDS: f64 = 0.05;
+const CELLS_PER_PACKET: usize = PACKET_SIZE / CELL_SIZE;
 
 /// The lanes that share a circuit's turns.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -135,21 +140,25 @@ impl<T: Copy> Link<T> {
             let (share, scheduler) =
                 (&mut self.shares.entries[turn.share], &mut self.shares.schedulers[class as usize]);
             if class == Class::Paced {
-                share.recent_cell_count = share.recent_cell_count.saturating_add(run_length.min(turn_count) as u32);
+                share.recent_cell_count = share
+                    .recent_cell_count
+                    .saturating_add(run_length.min(turn_count) as u32 * self.shares.burst_divisor.max(1));
             }
             scheduler.charge_current(run_length.min(turn_count), share.is_in_burst(class));
             if class == Class::Interactive {
                 let prepaid_count = run_length.min(share.prepaid_count as usize);
                 let priority_count = run_length - prepaid_count;
                 share.prepaid_count -= prepaid_count as u32;
-                share.debt_count = (share.debt_count + priority_count as u32).min(MAX_DEBT_CELLS).max(share.debt_count);
+                // A port that limits the link charges these through the account's spread.
+                let owed_count = if self.bulk.get_share_rate().is_finite() { 0 } else { priority_count as u32 };
+                share.debt_count = (share.debt_count + owed_count).min(MAX_DEBT_CELLS).max(share.debt_count);
                 accounts.spend_priority_cells(now, share, priority_count);
                 cell_count += priority_count;
             } else {
                 self.shares.advance_excess = self.shares.advance_excess.saturating_sub(run_length);
                 share.has_just_prepaid = turn.circuit.is_none();
                 accounts.spend_bandwidth_cells(share, run_length);
-                self.shares.charge_other_links(now, turn.share, run_length, accounts);
+                self.shares.charge_other_links(turn.share, run_length);
                 cell_count += run_length;
             }
         }
@@ -161,6 +170,12 @@ impl<T: Copy> Link<T> {
         let rate = if self.receiver.is_saturated { self.get_estimate(now).delivered_bytes_per_second } else { 0 };
         let size = ((rate / SATURATED_TURNS_PER_SECOND) as usize).min(MAX_SATURATED_QUANTUM_SIZE);
         self.shares.schedulers[Class::Paced as usize].set_backlogged_quantum(size / CELL_SIZE);
+        // At a small share of a connector's port, a whole quantum would keep the other accounts waiting for seconds.
+        let share_cells = self.bulk.get_share_rate() / CELL_SIZE as f64;
+        let packet_count = ((share_cells * PORT_TURN_SECONDS) as usize / CELLS_PER_PACKET).max(1);
+        self.shares.schedulers[Class::Paced as usize].set_quantum(packet_count * CELLS_PER_PACKET);
+        // A burst then lasts for about a second of that share.
+        self.shares.burst_divisor = (f64::from(BURST_SIZE) / share_cells).min(BURST_SIZE.into()) as u32;
     }
 
     /// Returns the number of cells written, which is 0 if the circuit had none after all.
@@ -194,6 +209,7 @@ impl<T: Copy> Link<T> {
                 && (state.has_cells || state.is_deferrable)
                 && state.sender.count_lane_credit(&self.sender, &share.credit, lane) >= MAX_DEFERRED_COUNT as u64
                 && !header.uses_floor;
+            share.usages[0].add_cells(class == Class::Paced, run_length);
             writer.commit_cells(RunHeader { is_deferrable, ..header }, run_length);
             if class == Class::Paced {
                 circuit.record_paced_run(lane, run_length as u16);
@@ -250,9 +266,9 @@ impl<T: Copy> Link<T> {
             } else if circuit.is_none() && !share.is_demoted {
                 share.is_scheduled[class as usize] = !scheduler.retire_current(share.is_in_burst(class));
                 accounts.return_grant(share);
-            } else if share.debt_count >= QUANTUM.into() && !share.is_in_burst(class) {
-                share.debt_count -= u32::from(QUANTUM);
-                scheduler.charge_current(QUANTUM.into(), false);
+            } else if share.debt_count >= scheduler.quantum().into() && !share.is_in_burst(class) {
+                share.debt_count -= u32::from(scheduler.quantum());
+                scheduler.charge_current(scheduler.quantum().into(), false);
             } else if let max_count @ 1.. = accounts.count_bandwidth_cells(now, share) {
                 let circuit = circuit.filter(|_| !share.is_demoted || share.has_just_prepaid);
                 return Some(Turn { share: key, circuit, max_count, is_advance: false });

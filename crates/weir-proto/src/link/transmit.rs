@@ -1,5 +1,7 @@
 //! Chooses what a link sends next: control frames, then interactive cells, then paced bulk cells.
 
+use weir_directory::Role;
+
 use super::{
     BulkLimit, CircuitControl, Class, Connection, Link, OutputUrgency, Slot,
     accounts::Accounts,
@@ -35,8 +37,8 @@ impl<T: Copy> Link<T> {
             }
             return;
         }
-        if let Some(report) = self.bulk.receiver.take_requested_report(connection, self.bulk.is_cpu_saturated) {
-            writer.write_frame(&report);
+        for frame in self.bulk.take_report_frames(now, connection).iter().flatten() {
+            writer.write_frame(frame);
         }
         if connection == Connection::Interactive {
             if self.get_output_urgency() != OutputUrgency::None {
@@ -80,9 +82,9 @@ impl<T: Copy> Link<T> {
         let (LinkReport { limit, initial_window, account_window, interactive_reserve }, is_new) =
             self.receiver.create_report();
         control.link_credit |= is_new;
-        let connections = &mut self.bulk.connections;
         let frames = [
             control.welcome.take(),
+            self.bulk.take_allocation(),
             control.pong.and_then(|_| self.bulk.receiver.take_confirmation()),
             control
                 .pong
@@ -101,12 +103,13 @@ impl<T: Copy> Link<T> {
                 .filter(|&size| size > 0)
                 .map(|size| Frame::UpdateCredit { size }),
             control.reclaim.take().map(|keep| Frame::Reclaim { keep }),
-            std::mem::take(&mut connections.is_request_pending)
-                .then_some(Frame::ConnectionRequest { count: connections.requested_count() }),
+            std::mem::take(&mut self.bulk.connections.is_request_pending)
+                .then_some(Frame::ConnectionRequest { count: self.bulk.connections.requested_count() }),
         ];
         for frame in frames.iter().flatten() {
             writer.write_frame(frame);
         }
+        while self.shares.spread_frames.pop_if(|frame| writer.write_frame(frame)).is_some() {}
         while let Some(&(slot, control)) = self.circuit_control.front()
             && writer.remaining() >= SMALL_FRAME_SIZE
             && self.write_circuit_control(now, slot, control, writer, accounts)
@@ -223,8 +226,14 @@ impl<T: Copy> Link<T> {
             return self.bulk.select_connection(now);
         };
         self.adapt_quantum(now);
-        self.bulk.set_weight(self.shares.get_weight());
+        self.bulk.set_weight(now, self.shares.get_weight());
         let start = writer.len();
+        if header.is_report_requested
+            && let Some(demand) = self.bulk.update_demand(now)
+            && self.peer.role == Role::Connector
+        {
+            writer.write_frame(&demand);
+        }
         writer.write_frame(&Frame::Paced(header));
         let max_count = (size.saturating_sub(writer.len() + RUN_HEADER_SIZE) / CELL_SIZE).max(1);
         let runs_start = writer.len();

@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 use weir_directory::{GroupId, Name, SignedCredential, SignedHead, SignedStatus, Update};
 
 use super::{
-    CELL_SIZE, CircuitId, CloseReason, Delays, Lane, Payload, RUN_HEADER_SIZE, RecordHeader, RunHeader, Teardown,
-    Violation, decode_prefix, run::RUN_BIT,
+    Allocation, CELL_SIZE, CircuitId, CloseReason, Delays, Demand, Lane, Payload, RUN_HEADER_SIZE, RecordHeader,
+    RunHeader, Teardown, Violation, decode_prefix, run::RUN_BIT,
 };
 
 /// The largest TLS plaintext.
@@ -174,6 +174,15 @@ pub enum Frame<'a> {
     /// The client accepts this many more bytes of the current `Update`.
     UpdateCredit {
         size: u32,
+    },
+    /// From a relay to a connector. It precedes a `Paced` that asks for a report.
+    Demand(Demand),
+    /// From a connector to a relay, when it differs from the last one.
+    Allocation(Allocation),
+    /// From a connector to a relay: the account has one share on all links, and 100 / `percent` of it on this one.
+    Spread {
+        account: AccountId,
+        percent: u16,
     },
     /// A frame or notice of a later release. It is never sent, and new variants go above it.
     #[serde(other)]

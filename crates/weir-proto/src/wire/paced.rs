@@ -34,3 +34,45 @@ impl Delays {
         Self { min: delay.wrapping_sub(latest_above_min), latest_above_min, max_rise }
     }
 }
+
+/// What a link asks of its connector's port.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Demand {
+    /// The bytes per second that the link would send if the port did not limit it.
+    pub rate: u32,
+    /// How many clients' shares it claims, in units of `1 / WEIGHT_SCALE`.
+    pub weight: u32,
+    /// The bytes per second at which its trains have passed, or 0.
+    pub train_rate: u32,
+}
+
+impl Demand {
+    const WEIGHT_SCALE: f64 = 64.0;
+
+    pub fn new(rate: f64, weight: f64, train_rate: f64) -> Self {
+        Self { rate: rate as u32, train_rate: train_rate as u32, weight: (weight * Self::WEIGHT_SCALE).round() as u32 }
+    }
+
+    /// A relay cannot claim more shares than it has accounts on the link.
+    pub fn limit_weight(self, account_count: usize) -> Self {
+        Self { weight: self.weight.min((account_count as f64 * Self::WEIGHT_SCALE) as u32), ..self }
+    }
+
+    pub fn get_weight(self) -> f64 {
+        f64::from(self.weight.max(1)) / Self::WEIGHT_SCALE
+    }
+}
+
+/// What a connector's port allows each of its links. The default limits nothing.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Allocation {
+    /// One client's bytes per second.
+    pub share_rate: Option<u32>,
+    /// The queueing delay in microseconds that the port explains, and that a link's own controller ignores.
+    pub queue_delay: u32,
+    /// Other TCP traffic holds the port's queue.
+    pub is_competing: bool,
+    /// The packets that a link may have in flight after an idle period, beside as many as it has delivered since.
+    /// With 0, or 10 and more, there is no such limit.
+    pub initial_window: u8,
+}

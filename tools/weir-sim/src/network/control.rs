@@ -60,6 +60,11 @@ impl Simulation {
         }
     }
 
+    /// Puts `hosts` behind the port of `gateway`, as laptops are behind one router.
+    pub fn share_port(&mut self, gateway: HostId, hosts: &[HostId]) {
+        hosts.iter().for_each(|host| self.network.interfaces[host.0].gateway = gateway);
+    }
+
     pub fn get_link_statistics(&self, location: LinkLocation) -> PortStatistics {
         self.network.get_port(location).map(|port| port.statistics).unwrap_or_default()
     }

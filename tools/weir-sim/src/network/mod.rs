@@ -72,6 +72,8 @@ pub(crate) enum NetworkEvent {
 pub(crate) struct Interface {
     uplink: Port,
     downlink: Port,
+    /// The host whose two ports this one uses.
+    gateway: HostId,
     pub is_inbound_cut: bool,
     pub is_outbound_cut: bool,
     pub is_proxy_stopped: bool,
@@ -127,12 +129,13 @@ impl Network {
             max_queue_delay: topology.max_queue_delay,
             seed: seed << 24,
         };
-        for access in topology.hosts.iter().map(|host| host.access) {
+        for (index, access) in topology.hosts.iter().map(|host| host.access).enumerate() {
             let [uplink, downlink] = [access.uplink_bits_per_second, access.downlink_bits_per_second]
                 .map(|rate| Port::new(create_ideal_config(rate), network.take_seed(), now));
             network.interfaces.push(Interface {
                 uplink,
                 downlink,
+                gateway: HostId(index),
                 is_inbound_cut: false,
                 is_outbound_cut: false,
                 is_proxy_stopped: false,
@@ -180,8 +183,17 @@ impl Network {
         self.pipes[socket.0].source
     }
 
+    fn get_gateway(&self, host: HostId) -> &Interface {
+        &self.interfaces[self.interfaces[host.0].gateway.0]
+    }
+
+    fn get_gateway_mut(&mut self, host: HostId) -> &mut Interface {
+        let gateway = self.interfaces[host.0].gateway;
+        &mut self.interfaces[gateway.0]
+    }
+
     fn select_ports(&self, source: HostId, destination: HostId) -> impl Iterator<Item = &Port> + Clone {
-        let ports = [&self.interfaces[source.0].uplink, &self.interfaces[destination.0].downlink];
+        let ports = [&self.get_gateway(source).uplink, &self.get_gateway(destination).downlink];
         ports.into_iter().chain(self.pair_links.get(&(source, destination)))
     }
 
@@ -295,7 +307,7 @@ impl Network {
     /// Returns when a packet from `socket` reaches the peer's downlink, unless it is lost before.
     fn cross_path(&mut self, now: Instant, socket: SocketId, size: u64) -> Option<Instant> {
         let (source, destination) = (self.get_host(socket), self.get_host(socket.peer()));
-        let mut time = self.interfaces[source.0].uplink.send_packet(now, size)?;
+        let mut time = self.get_gateway_mut(source).uplink.send_packet(now, size)?;
         if let Some(port) = self.pair_links.get_mut(&(source, destination)) {
             time = port.send_packet(time, size)?;
         }
@@ -305,7 +317,7 @@ impl Network {
     /// Returns when a packet from `socket` leaves the peer's downlink, unless it is lost.
     fn cross_downlink(&mut self, now: Instant, socket: SocketId, size: u64) -> Option<Instant> {
         let destination = self.get_host(socket.peer());
-        (!self.is_cut(socket)).then(|| self.interfaces[destination.0].downlink.send_packet(now, size)).flatten()
+        (!self.is_cut(socket)).then(|| self.get_gateway_mut(destination).downlink.send_packet(now, size)).flatten()
     }
 
     /// Whether the packets that `socket` sends are lost.
@@ -319,7 +331,7 @@ impl Network {
 
     fn send_acknowledgement(&mut self, clock: &mut Clock, socket: SocketId, acknowledgement: Acknowledgement) {
         let time = self.cross_path(clock.now, socket.peer(), ACKNOWLEDGEMENT_SIZE);
-        let downlink = &self.interfaces[self.get_host(socket).0].downlink;
+        let downlink = &self.get_gateway(self.get_host(socket)).downlink;
         if let Some(time) = time.filter(|_| !downlink.is_ideal()) {
             let event = NetworkEvent::AcknowledgementReachesDownlink(socket, acknowledgement);
             return clock.schedule(time, Event::Network(event));

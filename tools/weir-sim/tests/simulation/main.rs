@@ -22,6 +22,7 @@ mod robustness;
 mod routing;
 mod saturation;
 mod seeds;
+mod shared_port;
 mod shares;
 mod slow_ports;
 mod stability;

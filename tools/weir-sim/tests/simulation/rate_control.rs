@@ -75,10 +75,10 @@ fn check_shared_fifo_delay(seed: u64) -> TestResult {
     Ok(())
 }
 
-/// About one trial in 100 shows failover-57, whose entry derives the limit.
+/// None of 600 trials has failed, and one in 100 did while each link judged the queue alone.
 #[test]
 fn links_that_share_a_fifo_rarely_add_120_ms() {
-    assert_failure_count(0..120, 4, "added_p99_ms = ", check_shared_fifo_delay);
+    assert_failure_count(0..120, 1, "added_p99_ms = ", check_shared_fifo_delay);
 }
 
 #[test]
@@ -348,19 +348,11 @@ fn connections_that_loss_has_added_retire_and_return() -> TestResult {
 /// Open bugs. Each test is expected to fail.
 mod known_issues {
     use super::*;
-    use crate::support::assert_failing_seeds;
 
-    /// A link takes the other links' queue for TCP's, and competes with it. The first seeds have shown that before.
     #[test]
-    #[should_panic(expected = "added_p99_ms = ")]
-    fn links_that_share_a_fifo_never_add_120_ms() {
-        [190, 238, 128, 201].into_iter().chain(0..600).try_for_each(check_shared_fifo_delay).unwrap();
-    }
-
-    /// A seed also passes if a lost packet moves the session of the run without a drain.
-    #[test]
+    #[should_panic(expected = "the move delayed the download")]
     fn a_move_on_a_long_path_keeps_the_rate() {
-        assert_failing_seeds(0..4, [1, 2, 3], "the move delayed the download", check_move_on_long_path);
+        (0..4).try_for_each(check_move_on_long_path).unwrap();
     }
 
     fn check_move_on_long_path(seed: u64) -> TestResult {

@@ -307,32 +307,23 @@ fn measure_port_share(bits_per_second: u64, greed: Greed, seed: u64) -> Result<u
 
 #[test]
 fn a_client_on_all_of_a_connectors_links_does_not_get_a_share_for_each() -> TestResult {
-    let percents: Vec<_> =
-        (1..=3).map(|seed| measure_port_share(50_000_000, Greed::ManyCircuits, seed)).collect::<Result<_, _>>()?;
-    assert!(percents.iter().sum::<u64>() / 3 >= 45, "{percents:?}");
+    assert_three_quarters_of_a_share(50_000_000, Greed::ManyCircuits, 3)
+}
+
+fn assert_three_quarters_of_a_share(bits_per_second: u64, greed: Greed, seed_count: u64) -> TestResult {
+    for seed in 1..=seed_count {
+        let percent = measure_port_share(bits_per_second, greed, seed)?;
+        assert!(percent >= 86 * 3 / 4, "an ordinary client got only {percent}% with seed {seed}");
+    }
     Ok(())
 }
 
-/// Open bugs. Each test is expected to fail.
-mod known_issues {
-    use super::*;
+#[test]
+fn many_circuits_gain_nothing_on_a_slow_port() -> TestResult {
+    assert_three_quarters_of_a_share(10_000_000, Greed::ManyCircuits, 10)
+}
 
-    fn assert_three_quarters_of_a_share(greed: Greed) {
-        for seed in 1..=10 {
-            let percent = measure_port_share(10_000_000, greed, seed).unwrap();
-            assert!(percent >= 86 * 3 / 4, "an ordinary client got only {percent}% with seed {seed}");
-        }
-    }
-
-    #[test]
-    #[should_panic(expected = "an ordinary client got only")]
-    fn many_circuits_gain_nothing_on_a_slow_port() {
-        assert_three_quarters_of_a_share(Greed::ManyCircuits);
-    }
-
-    #[test]
-    #[should_panic(expected = "an ordinary client got only")]
-    fn slow_streams_on_many_circuits_gain_nothing_on_a_slow_port() {
-        assert_three_quarters_of_a_share(Greed::SlowStreams);
-    }
+#[test]
+fn slow_streams_on_many_circuits_gain_nothing_on_a_slow_port() -> TestResult {
+    assert_three_quarters_of_a_share(10_000_000, Greed::SlowStreams, 10)
 }

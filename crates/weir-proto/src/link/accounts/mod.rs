@@ -123,16 +123,6 @@ impl Accounts {
         }
     }
 
-    /// Called when `share` sends paced cells. Returns 1 except at a connector.
-    fn count_sending_links(&mut self, now: Instant, share: &mut Share) -> u32 {
-        let second = (now.as_micros() / 1_000_000) as u32;
-        if share.sending_links.1 != second {
-            let allowance = self.accounts[share.account].allowance.as_ref();
-            share.sending_links = (allowance.map_or(1, |it| it.add_sending_link(second)), second);
-        }
-        share.sending_links.0
-    }
-
     /// Bulk cells of the account have passed this node.
     pub fn record_bulk_cells(&mut self, share: &Share, cell_count: usize) {
         if let Some(allowance) = &mut self.accounts[share.account].allowance {

@@ -5,12 +5,18 @@ use slotmap::SlotMap;
 use super::{AccountKey, Accounts};
 use crate::{
     Instant,
-    link::{BURST_SIZE, Class, Slot, credit::ShareCredit},
+    link::{
+        Class, Slot,
+        credit::ShareCredit,
+        rate::{Port, Usage},
+    },
     scheduler::Scheduler,
-    wire::AccountId,
+    wire::{AccountId, Frame},
 };
 
-const MEAN_RUN_COUNT: f32 = 64.0;
+/// A lower spread is a standby's acknowledgements and copies, and counts as 1.
+const MIN_SPREAD: f32 = 1.15;
+const MAX_SPREAD: f32 = 64.0;
 
 slotmap::new_key_type! {
     pub(in crate::link) struct ShareKey;
@@ -43,8 +49,12 @@ pub(in crate::link) struct Share {
     pub recent_cell_count: u32,
     /// Cells that the bandwidth limit has granted.
     pub granted_count: usize,
-    /// At a connector: on how many links the account sends paced cells, and the second in which that was counted.
-    pub(super) sending_links: (u32, u32),
+    /// What a connector has sent and received lately.
+    pub usages: [Usage; 2],
+    /// The spread that it has last told the relay.
+    peer_percent: u16,
+    /// Over how many links the account spreads its share of a connector's port, in the direction in which this side sends.
+    spread: f32,
 }
 
 #[derive(Debug, Default)]
@@ -60,8 +70,13 @@ pub(in crate::link) struct Shares {
     pub advance_excess: usize,
     /// A share has been demoted or has prepaid, so the link must be asked for records again.
     pub has_changed_lane: bool,
-    /// The mean over recent paced runs of the other links on which their account sends.
-    other_link_count: f32,
+    /// The shares whose spread is above 1.
+    spread_keys: Vec<ShareKey>,
+    pub spread_frames: Vec<Frame<'static>>,
+    /// The last housekeeping has added to the port's table.
+    pub has_usage: bool,
+    /// How many times sooner than usual a burst ends, because a share of the port is small.
+    pub burst_divisor: u32,
 }
 
 impl Shares {
@@ -82,7 +97,9 @@ impl Shares {
                 debt_count: 0,
                 recent_cell_count: 0,
                 granted_count: 0,
-                sending_links: (1, 0),
+                usages: Default::default(),
+                peer_percent: 100,
+                spread: 1.0,
             }))
         });
         self.entries[key].credit.circuit_count += 1;
@@ -100,18 +117,49 @@ impl Shares {
     }
 
     /// An account that sends on several links gets one share in all, so a run costs it a turn for each of them.
-    pub fn charge_other_links(&mut self, now: Instant, key: ShareKey, cell_count: usize, accounts: &mut Accounts) {
-        let share = &mut self.entries[key];
-        let other_count = accounts.count_sending_links(now, share) - 1;
-        if self.schedulers[Class::Paced as usize].len() > 1 && share.recent_cell_count >= BURST_SIZE.into() {
-            share.debt_count += other_count * cell_count as u32;
+    pub fn charge_other_links(&mut self, key: ShareKey, cell_count: usize) {
+        if !self.spread_keys.is_empty() && self.schedulers[Class::Paced as usize].len() > 1 {
+            let share = &mut self.entries[key];
+            share.debt_count += ((share.spread - 1.0) * cell_count as f32).round() as u32;
         }
-        self.other_link_count += (other_count as f32 - self.other_link_count) / MEAN_RUN_COUNT;
     }
 
-    /// How many shares of the node's port the waiting accounts have on this link.
+    /// How many shares of a port the waiting accounts have on this link.
     pub fn get_weight(&self) -> f64 {
-        self.schedulers[Class::Paced as usize].len().max(1) as f64 / f64::from(1.0 + self.other_link_count)
+        let shares = self.spread_keys.iter().filter_map(|&key| self.entries.get(key));
+        let waiting = shares.filter(|share| share.is_scheduled[Class::Paced as usize]);
+        let elsewhere: f32 = waiting.map(|share| 1.0 - 1.0 / share.spread).sum();
+        self.schedulers[Class::Paced as usize].len().max(1) as f64 - f64::from(elsewhere)
+    }
+
+    pub fn set_spread(&mut self, account: AccountId, spread: f32) {
+        let Some(&key) = self.keys_by_id.get(&account) else { return };
+        let spread = spread.clamp(1.0, MAX_SPREAD);
+        if (std::mem::replace(&mut self.entries[key].spread, spread) > 1.0) != (spread > 1.0) {
+            self.spread_keys.retain(|&other| other != key && self.entries.contains_key(other));
+            self.spread_keys.extend((spread > 1.0).then_some(key));
+        }
+    }
+
+    /// A connector calls this once a second while `port` is limiting, and once with `None` after that.
+    pub fn update_spreads(&mut self, now: Instant, port: Option<&Port>) {
+        let (mut table, mut changes) = (port.map(|port| port.usage.lock()), Vec::new());
+        let is_first = !std::mem::replace(&mut self.has_usage, port.is_some());
+        for share in self.entries.values_mut() {
+            if is_first {
+                share.usages = Default::default();
+            }
+            let table = table.as_mut().filter(|_| !share.usages.iter().all(|usage| usage.is_empty()));
+            let spreads = table.map_or([1.0; 2], |table| table.add_link(now, share.id, &mut share.usages));
+            let [spread, peer_spread] = spreads.map(|spread| if spread < MIN_SPREAD { 1.0 } else { spread });
+            let percent = (100.0 * peer_spread) as u16;
+            let peer_percent = std::mem::replace(&mut share.peer_percent, percent);
+            changes.extend((spread != share.spread).then_some((share.id, spread)));
+            if percent != peer_percent {
+                self.spread_frames.push(Frame::Spread { account: share.id, percent });
+            }
+        }
+        changes.into_iter().for_each(|(account, spread)| self.set_spread(account, spread));
     }
 
     /// For a link that has closed.

@@ -20,11 +20,11 @@ use self::{
 };
 use super::{
     Connection,
-    rate::{LinkEstimate, PingBaseline, SentRecord},
+    rate::{LinkEstimate, PingBaseline, PortMembership, SentRecord},
 };
 use crate::{
     Instant,
-    wire::{Delays, Frame, MAX_RECORD_SIZE, RecordHeader, Violation},
+    wire::{Allocation, Delays, Demand, Frame, MAX_RECORD_SIZE, RecordHeader, Violation},
 };
 
 /// Why a link has stopped writing paced cells.
@@ -49,6 +49,10 @@ pub(super) struct BulkTransport {
     /// For the driver to close.
     pub retired: Option<Connection>,
     ping_baseline: PingBaseline,
+    /// At a connector.
+    pub port: Option<Box<PortMembership>>,
+    /// What this side may send to or from a connector.
+    allocation: Allocation,
 }
 
 impl BulkTransport {
@@ -64,6 +68,8 @@ impl BulkTransport {
             has_window_update: false,
             retired: None,
             ping_baseline,
+            port: None,
+            allocation: Allocation::default(),
         }
     }
 
@@ -146,9 +152,28 @@ impl BulkTransport {
         self.current = selected.unwrap_or(Connection::Interactive);
     }
 
+    fn start_outbound(&mut self, now: Instant, rtt: Duration) -> &mut Outbound {
+        self.outbound.get_or_insert_with(|| {
+            let mut outbound = Box::new(Outbound::new(rtt));
+            outbound.controller.apply_allocation(now, self.allocation);
+            outbound
+        })
+    }
+
+    pub fn is_port_limiting(&self) -> bool {
+        self.get_share_rate().is_finite()
+            || self.port.as_ref().is_some_and(|it| it.inbound_allocation.share_rate.is_some())
+    }
+
+    /// One client's bytes per second at a connector's port.
+    pub fn get_share_rate(&self) -> f64 {
+        self.outbound.as_ref().map_or(f64::INFINITY, |outbound| outbound.controller.get_share_rate())
+    }
+
     /// Returns the header and the largest size of the record that may be sent now on the current connection.
     pub fn poll_record(&mut self, now: Instant, rtt: Duration) -> Option<(RecordHeader, usize)> {
-        let outbound = self.outbound.get_or_insert_with(|| Box::new(Outbound::new(rtt)));
+        self.start_outbound(now, rtt);
+        let outbound = self.outbound.as_mut()?;
         let sequence = outbound.sender.next_sequence();
         let (size, is_report_requested) = if self.is_paced {
             outbound.poll_record(now, self.current, &mut self.connections)?
@@ -170,7 +195,7 @@ impl BulkTransport {
         if !self.connections.probes.remove(connection) && self.connections.address.is_none() {
             return Frame::Padding;
         }
-        let sender = &mut self.outbound.get_or_insert_with(|| Box::new(Outbound::new(rtt))).sender;
+        let sender = &mut self.start_outbound(now, rtt).sender;
         sender.record_sent(connection, SentRecord::for_keepalive(now), rtt, false);
         Frame::Paced(RecordHeader { sequence: sender.next_sequence(), sent_at: 0, is_report_requested: true })
     }
@@ -186,8 +211,44 @@ impl BulkTransport {
         self.outbound.iter_mut().for_each(|outbound| outbound.record_underuse());
     }
 
-    pub fn set_weight(&mut self, weight: f64) {
-        self.outbound.iter_mut().for_each(|outbound| outbound.set_weight(weight));
+    pub fn set_weight(&mut self, now: Instant, weight: f64) {
+        self.outbound.iter_mut().for_each(|outbound| outbound.set_weight(now, weight));
+    }
+
+    /// Called for a record that asks for a report. Returns the frame for a connector that is the peer.
+    pub fn update_demand(&mut self, now: Instant) -> Option<Frame<'static>> {
+        let demand = self.outbound.as_ref()?.controller.get_demand(now);
+        self.port.iter_mut().for_each(|port| port.outbound.demand = demand);
+        Some(Frame::Demand(demand))
+    }
+
+    pub fn handle_demand(&mut self, demand: Demand) {
+        self.port.iter_mut().for_each(|port| port.inbound.demand = demand);
+    }
+
+    pub fn handle_allocation(&mut self, now: Instant, allocation: Allocation) {
+        self.allocation = allocation;
+        self.outbound.iter_mut().for_each(|outbound| outbound.controller.apply_allocation(now, allocation));
+    }
+
+    /// Returns the report that waits for `connection`, after the port's allocation if that has changed.
+    pub fn take_report_frames(&mut self, now: Instant, connection: Connection) -> [Option<Frame<'static>>; 2] {
+        let (byte_count, delays) = self.receiver.get_arrivals();
+        let report = self.receiver.take_requested_report(connection, self.is_cpu_saturated);
+        if let (Some(port), Some(_)) = (&mut self.port, &report) {
+            port.inbound_allocation = port.inbound.record_report(now, byte_count, delays);
+        }
+        [report.as_ref().and_then(|_| self.take_allocation()), report]
+    }
+
+    pub fn take_allocation(&mut self) -> Option<Frame<'static>> {
+        self.port.as_mut()?.take_announcement().map(Frame::Allocation)
+    }
+
+    pub fn handle_ping(&mut self, now: Instant, sent_at: u64, rtt: Duration) {
+        if let Some(port) = &mut self.port {
+            port.inbound_allocation = port.inbound.record_ping(now, now.as_micros().wrapping_sub(sent_at) as u32, rtt);
+        }
     }
 
     /// When cells that wait should be tried again. A report ends a wait for a window.
@@ -211,7 +272,8 @@ impl BulkTransport {
     ) -> Result<(), Violation> {
         let outbound = self.outbound.as_deref_mut().ok_or(Violation::UnexpectedFrame)?;
         let is_cpu_saturated = is_peer_saturated || self.is_cpu_saturated;
-        let report = Report { record_counts, delays, is_cpu_saturated };
+        let port = self.port.as_ref().map(|port| &port.outbound);
+        let report = Report { record_counts, delays, is_cpu_saturated, port };
         outbound.handle_report(now, report, self.ping_baseline, &mut self.connections)?;
         self.select_connection(now);
         self.has_window_update = true;
@@ -231,8 +293,18 @@ impl BulkTransport {
     }
 
     /// Returns whether the bulk connections have stalled. A report has preceded the pong.
-    pub fn handle_pong(&mut self, now: Instant, ping_sent_at: Instant, received_at: u64, rtt: Duration) -> bool {
-        self.ping_baseline.record_delay(received_at.wrapping_sub(ping_sent_at.as_micros()) as u32, now - ping_sent_at);
+    pub fn handle_pong(
+        &mut self,
+        now: Instant,
+        ping_sent_at: Instant,
+        received_at: u64,
+        (rtt, min_rtt): (Duration, Duration),
+    ) -> bool {
+        let delay = received_at.wrapping_sub(ping_sent_at.as_micros()) as u32;
+        self.ping_baseline.record_delay(delay, now - ping_sent_at);
+        if let Some(port) = &self.port {
+            self.handle_allocation(now, port.outbound.record_ping(now, delay, min_rtt));
+        }
         self.outbound.as_mut().is_some_and(|outbound| outbound.handle_pong(now, ping_sent_at, rtt))
     }
 

@@ -10,7 +10,7 @@ use crate::{
     Instant,
     link::{
         Connection,
-        rate::{PACKET_SIZE, PingBaseline, RateController},
+        rate::{Membership, PACKET_SIZE, PingBaseline, RateController},
     },
     wire::{Delays, RecordHeader, Violation},
 };
@@ -152,8 +152,8 @@ impl Outbound {
     }
 
     /// A short backlog is no contest for the bottleneck.
-    pub fn set_weight(&mut self, weight: f64) {
-        self.controller.set_weight(if self.backlog_bytes < MIN_TRANSFER_SIZE { 1.0 } else { weight });
+    pub fn set_weight(&mut self, now: Instant, weight: f64) {
+        self.controller.set_weight(now, weight, self.backlog_bytes >= MIN_TRANSFER_SIZE);
     }
 
     pub fn record_underuse(&mut self) {
@@ -198,6 +198,7 @@ impl Outbound {
         }
         let is_alone = (connections.open.len() <= 1 || now >= self.multipath_until) && !report.is_cpu_saturated;
         let spike = report.delays.filter(|_| is_alone).and_then(|delays| find_spike(delays, rtt));
+        let spike = spike.filter(|&spike| spike > controller.get_port_delay());
         // A kernel whose slow start lags behind the model holds records for up to an RTT.
         let is_held = |spike| connection == Connection::Interactive || (was_filling && spike < rtt * 3 / 2);
         if spike.is_some_and(|it| !is_held(it) && sender.record_loss(now, connection, newest.sent_at - it, in_flight)) {
@@ -206,12 +207,18 @@ impl Outbound {
         }
         if has_loss {
             self.multipath_until = now + LOSS_MEMORY;
-            connections.request_count(MULTIPATH_COUNT);
+            // At a full port, the handshakes would cost a slow link more than its losses do.
+            let is_slow = controller.is_port_limited()
+                && controller.window() < 2.0 * MIN_PACKETS_PER_CONNECTION * PACKET_SIZE as f64;
+            connections.request_count(if is_slow { 0 } else { MULTIPATH_COUNT });
         }
         let delays = report.delays.filter(|_| spike.is_none());
         if let Some(delays) = delays {
             controller.seed_baseline(pings, delays);
             controller.adapt_burst(report.is_cpu_saturated, delays);
+        }
+        if let Some(port) = report.port {
+            controller.apply_allocation(now, port.record_report(now, byte_count, report.delays));
         }
         controller.record_delivery(now, byte_count, sender.get_oldest_record().map_or(now, |record| record.sent_at));
         controller.handle_report(now, &newest, delays);
@@ -240,6 +247,8 @@ pub(super) struct Report<'a> {
     pub delays: Option<Delays>,
     /// At either end.
     pub is_cpu_saturated: bool,
+    /// At a connector.
+    pub port: Option<&'a Membership>,
 }
 
 /// Returns a rise in delay that is as long as a retransmission takes.
@@ -265,7 +274,7 @@ mod tests {
         }
         (1..=40).find(|&second| {
             let (now, record_counts) = (sent_at + Duration::from_secs(second.into()), &[0, get_count(second)]);
-            let report = Report { record_counts, delays: None, is_cpu_saturated: false };
+            let report = Report { record_counts, delays: None, is_cpu_saturated: false, port: None };
             outbound.handle_report(now, report, PingBaseline::default(), &mut BulkConnections::new(true)).unwrap();
             outbound.handle_pong(now, now - RTT, RTT)
         })
@@ -281,7 +290,7 @@ mod tests {
         }
         let (now, mut connections) = (sent_at + interval + rtt, BulkConnections::new(true));
         let delays = Some(Delays { min: 0, latest_above_min: 0, max_rise: max_rise_ms * 1000 });
-        let report = Report { record_counts: &[0, 0, 1], delays, is_cpu_saturated: false };
+        let report = Report { record_counts: &[0, 0, 1], delays, is_cpu_saturated: false, port: None };
         outbound.handle_report(now, report, PingBaseline::default(), &mut connections).unwrap();
         outbound.sender.has_lost_record(Connection::Bulk(0))
     }

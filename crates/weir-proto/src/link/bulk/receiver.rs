@@ -15,6 +15,7 @@ pub(in crate::link) struct BulkReceiver {
     record_counts: Vec<u16>,
     /// Of the records since the last report that had any.
     delays: Option<Delays>,
+    byte_count: u64,
     latest_delay: Option<u32>,
     /// Where the sender last asked for a report that has not been sent.
     requested_on: Option<Connection>,
@@ -43,7 +44,7 @@ impl BulkReceiver {
             let delay = (now.as_micros() as u32).wrapping_sub(header.sent_at);
             self.delays = Some(Delays::include(self.delays, self.latest_delay.replace(delay).unwrap_or(delay), delay));
         }
-        self.has_unconfirmed_records = true;
+        (self.has_unconfirmed_records, self.byte_count) = (true, self.byte_count + record.len() as u64);
         if header.is_report_requested {
             self.requested_on = Some(connection);
         }
@@ -85,8 +86,14 @@ impl BulkReceiver {
         self.requested_on = self.requested_on.map(|it| if it == connection { Connection::Interactive } else { it });
     }
 
+    /// Returns the bytes and the delays that the next requested report covers.
+    pub fn get_arrivals(&self) -> (u64, Option<Delays>) {
+        (self.byte_count, self.delays)
+    }
+
     pub fn take_requested_report(&mut self, connection: Connection, is_cpu_saturated: bool) -> Option<Frame<'static>> {
         self.requested_on.take_if(|requested_on| *requested_on == connection)?;
+        self.byte_count = 0;
         Some(Frame::Report { record_counts: self.record_counts.clone(), delays: self.delays.take(), is_cpu_saturated })
     }
 

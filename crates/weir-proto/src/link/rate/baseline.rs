@@ -13,7 +13,7 @@ use crate::{Instant, wire::Delays};
 /// link skips every second time.
 const DRAIN_PERIOD: Duration = Duration::from_secs(4);
 /// The base of an idle link rises by this much per second, which covers the drift between two clocks.
-const DRIFT: f64 = 0.0001;
+pub(super) const DRIFT: f64 = 0.0001;
 /// A delay of this many times the target is standing if it lasts for `OBSERVATION_TIME` after the bytes in flight
 /// have fallen to `BACKOFF_FRACTION`.
 const STANDING_TARGETS: f64 = 1.5;
@@ -51,7 +51,7 @@ impl PingBaseline {
     }
 }
 
-fn subtract_delays(first: u32, second: u32) -> f64 {
+pub(super) fn subtract_delays(first: u32, second: u32) -> f64 {
     f64::from(first.wrapping_sub(second) as i32) * 1e-6
 }
 
@@ -77,6 +77,9 @@ pub(super) struct Baseline {
     observation: Option<Observation>,
     /// The queue that other traffic holds, or 0.
     pub foreign_delay: f64,
+    /// The queue that a connector's port explains, and whether other traffic holds that.
+    pub port_delay: f64,
+    pub is_port_competing: bool,
     /// When `foreign_delay` last changed.
     changed_at: Instant,
     /// The lowest queueing delay since the last drain.
@@ -89,12 +92,24 @@ pub(super) struct Baseline {
 }
 
 impl Baseline {
+    /// For a connector's port, whose delays have no offset.
+    pub fn for_port() -> Self {
+        Self { reference: Some((0, 0.0)), ..Self::default() }
+    }
+
     pub fn is_competing(&self) -> bool {
-        self.foreign_delay > 0.0
+        self.foreign_delay > 0.0 || self.is_port_competing
     }
 
     pub fn is_observing(&self) -> bool {
         self.observation.is_some()
+    }
+
+    /// A port's backoff counts only for as long as `in_flight_bytes` stays far below `peak_bytes`. Otherwise the queue
+    /// may be the retransmissions of its own transfers.
+    pub fn check_backoff(&mut self, in_flight_bytes: f64, peak_bytes: f64) {
+        self.normal_in_flight = peak_bytes;
+        self.observation.take_if(|_| in_flight_bytes > (BACKOFF_FRACTION * peak_bytes).max(3.0 * PACKET));
     }
 
     pub fn get_allowance(&self) -> f64 {
@@ -138,16 +153,22 @@ impl Baseline {
         self.drain_end
     }
 
-    pub fn start_due_drain(&mut self, now: Instant, estimator: &Estimator) {
-        if now >= self.next_drain_at {
+    /// Returns the seconds for which the link must pause.
+    pub fn start_due_drain(&mut self, now: Instant, estimator: &Estimator) -> Option<f64> {
+        (now >= self.next_drain_at).then(|| {
             // A competing link's queue changes too fast to be predicted, so it waits for all that is in flight.
-            let queue_delay = if self.is_competing() { 1.2 * estimator.get_rtt() } else { estimator.queue_delay };
+            let queue_delay = if self.is_competing() {
+                1.2 * estimator.get_rtt()
+            } else {
+                estimator.queue_delay + self.port_delay / 2.0
+            };
             let seconds = queue_delay + 3.0 * estimator.get_target();
             (self.drain_end, self.is_drain_result_due) =
                 (now + Duration::from_secs_f64(seconds).min(DRAIN_PERIOD / 2), true);
             let period = DRAIN_PERIOD * (1 + u32::from(self.is_competing()));
             self.next_drain_at = (now + Duration::from_micros(1)).round_up(period);
-        }
+            (self.drain_end - now).as_secs_f64()
+        })
     }
 
     /// Returns the queueing delay.
@@ -164,7 +185,7 @@ impl Baseline {
         // More than the RTT means that a clock has jumped.
         let is_possible = |delay: &f64| (0.0..(now - record.sent_at).as_secs_f64() + FLAT_RANGE).contains(delay);
         let mut delay = self.reference.map(measure).filter(is_possible).unwrap_or(0.0);
-        let threshold = STANDING_TARGETS * estimator.get_standing_target();
+        let threshold = STANDING_TARGETS * estimator.get_standing_target() + self.port_delay;
         self.min_delay = self.min_delay.min(delay);
         if record.sent_at >= self.drain_end && std::mem::take(&mut self.is_drain_result_due) {
             delay = self.record_drain(now, delay, estimator);
@@ -218,8 +239,8 @@ impl Baseline {
     /// Returns what remains of `delay` as a queue.
     fn record_drain(&mut self, now: Instant, delay: f64, estimator: &Estimator) -> f64 {
         // A small step leaves an observation the time to recognize a competitor.
-        let mut rise = self.min_delay.min(MAX_ROUTE_CHANGE / 4.0);
-        if self.is_competing() {
+        let mut rise = (self.min_delay - self.port_delay).clamp(0.0, MAX_ROUTE_CHANGE / 4.0);
+        if self.foreign_delay > 0.0 {
             if (delay - self.foreign_delay).abs() > FLAT_RANGE + estimator.get_target() {
                 self.changed_at = now;
             }

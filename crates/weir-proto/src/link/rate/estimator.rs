@@ -6,7 +6,9 @@
 use super::{CAP_LEAD, INITIAL_WINDOW_BYTES, LONG_RTT, MIN_RATE, PACKET};
 
 const MAX_RATE: f64 = 1e11;
-const MIN_ROUND: f64 = 0.02;
+pub(super) const MIN_ROUND: f64 = 0.02;
+/// The pacing rate is at least this part of the estimated rate.
+const MIN_GAIN: f64 = 0.1;
 /// The estimate is averaged over this many rounds, and the delivered rate over one.
 const RATE_MEMORY: f64 = 2.0;
 /// The estimate grows to at most this many times the delivered rate.
@@ -69,7 +71,7 @@ pub(super) struct Estimator {
     /// The fraction by which the rate grows in a round with an empty queue, unless `get_min_growth` is more.
     growth: f64,
     /// A lower bound of the bottleneck's rate from recent trains, or 0.
-    train_rate: f64,
+    pub train_rate: f64,
     /// The rounds that reports have covered since the last restart.
     round_count: f64,
     /// The latest train has passed far faster than the rate, as trains do at a policer.
@@ -166,6 +168,11 @@ impl Estimator {
     /// Whether the queue has been empty for more than a round, so that trains should check the growth.
     pub fn is_probing(&self) -> bool {
         self.allowance == 0.0 && self.growth > (2.0 * self.get_min_growth()).min(0.99)
+    }
+
+    /// Returns the rate that brings `queue_delay` to its target in `duration`.
+    pub fn get_pacing_rate(&self, queue_delay: f64, duration: f64) -> f64 {
+        self.rate * (1.0 + (self.get_target() + self.allowance - queue_delay) / duration).max(MIN_GAIN)
     }
 
     /// `max_rate` is the limit that losses have set.

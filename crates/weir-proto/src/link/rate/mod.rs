@@ -7,18 +7,26 @@
 //! `journal/congestion-control.md` has the measurements. Times are in seconds and rates in bytes per second.
 
 mod baseline;
+mod bottleneck;
 mod coarse_burst;
 mod estimator;
 mod loss_limit;
 mod pacer;
+mod port;
+mod spread;
 
 use std::time::Duration;
 
-pub(super) use self::baseline::PingBaseline;
 use self::{baseline::Baseline, estimator::Estimator, loss_limit::LossLimit, pacer::Pacer};
+pub(super) use self::{
+    baseline::PingBaseline,
+    port::{Membership, PortMembership},
+    spread::Usage,
+};
+pub use self::{bottleneck::BottleneckEstimate, port::Port};
 use crate::{
     Instant,
-    wire::{CELL_SIZE, Delays},
+    wire::{Allocation, CELL_SIZE, Delays, Demand},
 };
 
 /// The plaintext of a TLS record that fills one TCP packet on an Ethernet path.
@@ -34,10 +42,10 @@ const MIN_RATE: f64 = 3.0 * PACKET;
 const REPORTS_PER_ROUND: f64 = 5.0;
 /// Each report costs both sides a system call, so a link that nothing limits asks for one in this many rounds.
 const UNLIMITED_REPORT_ROUNDS: f64 = 8.0;
-/// The pacing rate is at least this part of the estimated rate.
-const MIN_GAIN: f64 = 0.1;
 /// The estimated rate stays within this many times a cap that losses have set.
 const CAP_LEAD: f64 = 1.5;
+/// A link that reaches this part of its shares of a port without a queue of its own follows the port's rate.
+const FOLLOW_FRACTION: f64 = 0.9;
 /// A link of unknown capacity sends this many packets at once, unless its path is long and therefore likely to be slow.
 const FIRST_BURST_PACKETS: f64 = 6.0;
 const LONG_RTT: f64 = 0.25;
@@ -83,6 +91,14 @@ pub(super) struct RateController {
     has_reverted_cap: bool,
     pacer: Pacer,
     window: f64,
+    /// The pacing rate without the limits of losses and of the port.
+    own_rate: f64,
+    /// One client's rate at a connector's port, and how many clients wait on this link.
+    share_rate: f64,
+    share_count: f64,
+    /// What a connector's port lets the link have in flight after an idle period, beside what it has delivered since.
+    initial_window: f64,
+    start_offset: u64,
 
     last_sent: SentRecord,
     last_reported: SentRecord,
@@ -102,6 +118,11 @@ impl RateController {
             has_reverted_cap: false,
             pacer: Pacer::new(),
             window: INITIAL_WINDOW_BYTES,
+            own_rate: MIN_RATE,
+            share_rate: f64::INFINITY,
+            share_count: 1.0,
+            initial_window: f64::INFINITY,
+            start_offset: 0,
             last_sent: SentRecord::default(),
             last_reported: SentRecord::default(),
             last_requested: SentRecord::default(),
@@ -183,7 +204,8 @@ impl RateController {
         let is_blocked = self.is_window_full() || now < self.baseline.drain_end();
         let has_paused = !has_backlog
             && (now - self.last_sent.sent_at.max(self.limited_at)).as_secs_f64() > self.estimator.get_round();
-        if !is_blocked && (has_paused || self.is_idle(now)) {
+        // A small share can leave seconds between two records of a backlog.
+        if !is_blocked && (has_paused || (self.is_idle(now) && !(has_backlog && self.is_port_limited()))) {
             self.resume(now);
         }
         let Some((size, ends_burst)) = self.pacer.poll_record(now).filter(|_| !is_blocked) else {
@@ -198,6 +220,7 @@ impl RateController {
         let elapsed_rounds = (now - self.last_requested.sent_at).as_secs_f64() / round;
         let unrequested_bytes = (self.last_sent.end_offset - self.last_requested.end_offset) as f64 + record_size;
         let min_rounds = match (now - self.limited_at).as_secs_f64() < round {
+            _ if self.is_port_limited() && ends_burst => 1.0 / REPORTS_PER_ROUND,
             true if !ends_burst || unrequested_bytes <= 2.0 * PACKET => f64::INFINITY,
             true => 1.0 / REPORTS_PER_ROUND,
             false => UNLIMITED_REPORT_ROUNDS,
@@ -208,14 +231,15 @@ impl RateController {
 
     fn resume(&mut self, now: Instant) {
         if self.estimator.is_capacity_known() {
-            self.pacer.resume(INITIAL_WINDOW_BYTES, self.estimator.get_capacity());
+            self.pacer.resume(INITIAL_WINDOW_BYTES.min(self.initial_window), self.estimator.get_capacity());
         } else if !self.is_path_long() {
-            self.pacer.resume(FIRST_BURST_PACKETS * PACKET, f64::INFINITY);
+            self.pacer.resume((FIRST_BURST_PACKETS * PACKET).min(self.initial_window), f64::INFINITY);
         }
         self.estimator.resume();
         self.baseline.record_pause(self.estimator.path_rtt);
         // After a long pause the path may have changed, and the kernel starts from its initial window too.
         if self.is_idle(now) {
+            self.start_offset = self.last_reported.end_offset;
             self.baseline.restart(now);
             self.estimator.restart();
         }
@@ -241,16 +265,66 @@ impl RateController {
         if is_report_requested {
             self.last_requested = self.last_sent;
         }
-        self.baseline.start_due_drain(now, estimator);
+        if let Some(seconds) = self.baseline.start_due_drain(now, estimator) {
+            // Links whose pacers all became ready during the pause would refill the queue at once.
+            self.pacer.pause(if self.is_port_limited() { seconds } else { 0.0 });
+        }
         self.last_sent
     }
 
     pub fn record_interactive_bytes(&mut self, byte_count: usize) {
-        self.pacer.record_interactive_bytes(byte_count);
+        // A port that limits the link charges each client for its own.
+        if !self.is_port_limited() {
+            self.pacer.record_interactive_bytes(byte_count);
+        }
     }
 
-    pub fn set_weight(&mut self, weight: f64) {
-        self.estimator.weight = weight;
+    /// `weight` is the number of clients that wait. It raises the queue's target only if `is_transfer`.
+    pub fn set_weight(&mut self, now: Instant, weight: f64, is_transfer: bool) {
+        self.estimator.weight = if is_transfer { weight } else { 1.0 };
+        if std::mem::replace(&mut self.share_count, weight) != weight && self.is_port_limited() {
+            self.set_limits(now, self.own_rate);
+        }
+    }
+
+    /// What the link asks of a connector's port, in a record that requests a report.
+    pub fn get_demand(&self, now: Instant) -> Demand {
+        let max_rate = self.estimator.rate.min(self.loss_limit.get_rate(now));
+        let (interval, last) = ((now - self.last_requested.sent_at).as_secs_f64(), &self.last_requested);
+        let rate = match last.underuse_count == self.underuse_count {
+            true => max_rate,
+            false => max_rate.min(
+                ((self.last_sent.end_offset - last.end_offset) as f64 + PACKET)
+                    / interval.max(self.estimator.get_round() / REPORTS_PER_ROUND),
+            ),
+        };
+        Demand::new(rate, self.share_count, self.estimator.train_rate)
+    }
+
+    pub fn apply_allocation(&mut self, now: Instant, allocation: Allocation) {
+        self.share_rate = allocation.share_rate.map_or(f64::INFINITY, |rate| rate.max(1).into());
+        self.baseline.port_delay = f64::from(allocation.queue_delay) * 1e-6;
+        self.baseline.is_port_competing = allocation.is_competing;
+        let packet_count = f64::from(allocation.initial_window);
+        self.initial_window =
+            if (1.0..INITIAL_WINDOW).contains(&packet_count) { (packet_count - 0.5) * PACKET } else { f64::INFINITY };
+        self.set_limits(now, self.own_rate);
+    }
+
+    pub fn get_share_rate(&self) -> f64 {
+        self.share_rate
+    }
+
+    pub fn get_port_delay(&self) -> Duration {
+        Duration::from_secs_f64(self.baseline.port_delay)
+    }
+
+    pub fn is_port_limited(&self) -> bool {
+        self.share_rate.is_finite()
+    }
+
+    fn get_port_rate(&self) -> f64 {
+        self.share_rate * self.share_count
     }
 
     pub fn record_underuse(&mut self) {
@@ -272,8 +346,11 @@ impl RateController {
         }
         self.loss_limit.count_loss();
         let was_capped = self.is_capped(now);
-        // A competing link leaves the response to its kernels.
-        if !self.is_competing() && self.loss_limit.handle_loss(now, record, self.estimator.get_round()) {
+        // A competing link leaves the response to its kernels, and one at a full port to the port's controller.
+        if !self.is_competing()
+            && !self.is_port_limited()
+            && self.loss_limit.handle_loss(now, record, self.estimator.get_round())
+        {
             self.set_limits(now, self.pacer.rate());
             // A pause refills a policer's bucket for the retransmissions.
             self.pacer.pause(if record.was_bottleneck_hidden { self.estimator.path_rtt / 2.0 } else { 0.0 });
@@ -326,8 +403,7 @@ impl RateController {
                     self.estimator.path_rtt = rtt;
                     self.estimator.restart();
                 }
-                self.baseline.record_report(now, record, delays, in_flight_bytes, &self.estimator)
-                    - self.pacer.coarse_burst.get_slack()
+                self.baseline.record_report(now, record, delays, in_flight_bytes, &self.estimator) - self.get_slack()
             }
             // The RTT includes the other direction's queue, so it can only show that this one has become shorter.
             None => self.estimator.queue_delay.min(rtt - self.estimator.path_rtt),
@@ -348,24 +424,42 @@ impl RateController {
             was_backlogged: record.underuse_count == previous.underuse_count,
             was_limited: (record.sent_at - self.limited_at).as_secs_f64() < self.estimator.get_round(),
         };
-        self.estimator.record_sample(&sample, self.loss_limit.get_rate(now));
-        let Estimator { rate, allowance, .. } = self.estimator;
+        let port_rate = self.get_port_rate();
+        self.estimator.record_sample(&sample, self.loss_limit.get_rate(now).min(port_rate));
+        if self.estimator.rate >= FOLLOW_FRACTION * port_rate && delay < self.estimator.get_target() {
+            self.estimator.rate = (CAP_LEAD * port_rate).max(MIN_RATE);
+        }
+        let rate = self.estimator.rate;
         // The minimum of a report misses the packets that wait for part of the time.
         let delay = sample.latest_delay.min(delay + PACKET / rate);
         let predicted_delay = (delay + in_flight_bytes / rate - rtt).max(0.0);
-        let error = self.estimator.get_target() + allowance - predicted_delay;
-        self.set_limits(now, rate * (1.0 + error / self.estimator.get_round()).max(MIN_GAIN));
+        self.set_limits(now, self.estimator.get_pacing_rate(predicted_delay, self.estimator.get_round()));
         tracing::trace!(event = "report", pacing_rate = self.pacer.rate(), in_flight_bytes, estimator = ?self.estimator);
+    }
+
+    /// The delay that is not this link's to correct.
+    fn get_slack(&self) -> f64 {
+        self.pacer.coarse_burst.get_slack() + self.baseline.port_delay
     }
 
     /// The window only guards against a sudden drop in capacity.
     fn set_limits(&mut self, now: Instant, pacing_rate: f64) {
-        let (estimator, max_rate) = (&self.estimator, self.loss_limit.get_rate(now));
-        let train_length = if estimator.is_probing() { 3 } else { 1 + u8::from(self.baseline.is_observing()) };
-        self.pacer.set_rate(now, pacing_rate.min(max_rate), train_length);
-        let queue_delay = estimator.allowance + estimator.get_target() + self.pacer.coarse_burst.get_slack();
+        self.own_rate = pacing_rate;
+        let (estimator, max_rate) =
+            (&self.estimator, self.loss_limit.get_rate(now).max(MIN_RATE).min(self.get_port_rate()));
+        let train_length = if pacing_rate > self.get_port_rate() {
+            1
+        } else if estimator.is_probing() {
+            3
+        } else {
+            1 + u8::from(self.baseline.is_observing())
+        };
+        self.pacer.set_rate(now, pacing_rate.max(MIN_RATE).min(max_rate), train_length);
+        let queue_delay = estimator.allowance + estimator.get_target() + self.get_slack();
         let feedback_delay = estimator.path_rtt + 1.5 * estimator.get_round() / REPORTS_PER_ROUND;
         self.window = estimator.rate.min(max_rate) * (feedback_delay + queue_delay) + PACKET + self.pacer.get_sizes().1;
+        let delivered_bytes = (self.last_reported.end_offset - self.start_offset) as f64;
+        self.window = self.window.min(self.initial_window + delivered_bytes);
     }
 }
 

@@ -43,7 +43,7 @@ impl Pacer {
     }
 
     pub fn set_rate(&mut self, now: Instant, rate: f64, train_length: u8) {
-        (self.rate, self.train_length) = (rate.max(MIN_RATE), train_length.into());
+        (self.rate, self.train_length) = (rate, train_length.into());
         self.bucket.set_rate(now, self.rate, self.get_bucket_size());
     }
 

@@ -15,7 +15,7 @@ use self::timers::COARSE_TIMER_STEP;
 use super::{
     BandwidthPool, BulkLimit, Connection, Incoming, Link, LinkId, LinkOptions, OutgoingGossip, Peer, UpdateSender,
     UpdateSlot, WaitCounts, accounts::Accounts, cpu_load::CpuMonitor, credit::TurnQueue, gossip_buffer::GossipMemory,
-    receive::Failure,
+    rate::Port, receive::Failure,
 };
 use crate::{
     Instant,
@@ -134,6 +134,8 @@ pub struct LinkTable<T> {
     accounts: Accounts,
     gossip_memory: GossipMemory,
     stalled_link: Option<LinkId>,
+    /// At a connector.
+    port: Option<Port>,
 }
 
 impl<T: Copy> LinkTable<T> {
@@ -141,9 +143,9 @@ impl<T: Copy> LinkTable<T> {
         Self::new(Accounts::new(None, None), Budget::new(ENDPOINT_GOSSIP_BUDGET), None)
     }
 
-    /// The workers of a connector share `allowances` and `gossip_budget`.
-    pub fn for_connector(allowances: AllowanceSource, gossip_budget: Budget) -> Self {
-        Self::new(Accounts::new(Some(allowances), None), gossip_budget, None)
+    /// The workers of a connector share `allowances`, `port` and `gossip_budget`.
+    pub fn for_connector(allowances: AllowanceSource, port: Port, gossip_budget: Budget) -> Self {
+        Self { port: Some(port), ..Self::new(Accounts::new(Some(allowances), None), gossip_budget, None) }
     }
 
     /// `bandwidth_limit` covers the records of all links together.
@@ -167,6 +169,7 @@ impl<T: Copy> LinkTable<T> {
             accounts,
             gossip_memory: GossipMemory { budget: gossip_budget, slot },
             stalled_link: None,
+            port: None,
         }
     }
 
@@ -282,6 +285,7 @@ impl<T: Copy> LinkTable<T> {
     pub(crate) fn dial(&mut self, now: Instant, dial: Dial, options: LinkOptions) -> LinkId {
         let peer = Peer { name: dial.relay.clone(), role: Role::Relay, signed_credential: None };
         let id = self.insert_link(now, peer, Some(dial.clone()), options);
+        self.links[id].bulk.port = self.port.as_ref().map(|port| Box::new(port.add_link()));
         self.actions.push_back(Action::Dial(id, Connection::Interactive, Box::new(dial)));
         id
     }

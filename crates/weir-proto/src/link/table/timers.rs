@@ -108,6 +108,9 @@ impl<T: Copy> LinkTable<T> {
             link.receiver.is_saturated = self.cpu.is_any_saturated(now);
             link.do_housekeeping(now);
             link.bulk.do_housekeeping(now);
+            if let Some(port) = self.port.as_ref().filter(|_| link.bulk.is_port_limiting() || link.shares.has_usage) {
+                link.shares.update_spreads(now, link.bulk.is_port_limiting().then_some(port));
+            }
             // Only a pong shows whether the bulk connections still work.
             link.control.ping |= link.bulk.has_unreported_records() && !link.is_silent();
             let is_idle =

@@ -3,8 +3,8 @@
 use rand::{RngExt, rngs::StdRng, seq::IndexedRandom};
 use weir_directory::{AdmissionError, Name};
 use weir_proto::wire::{
-    AccountId, Break, CircuitId, CloseReason, Delays, Frame, Gossip, Lane, Message, Notice, Outcome, Progress, Reason,
-    RecordHeader, Routing, Signal, Teardown,
+    AccountId, Allocation, Break, CircuitId, CloseReason, Delays, Demand, Frame, Gossip, Lane, Message, Notice,
+    Outcome, Progress, Reason, RecordHeader, Routing, Signal, Teardown,
 };
 
 use super::encode_with_bytes;
@@ -65,7 +65,7 @@ pub fn draw_frame(rng: &mut StdRng) -> Vec<u8> {
         silence_ms: first as u32,
         retry_after_ms: second as u32,
     };
-    let frame = match rng.random_range(0..22) {
+    let frame = match rng.random_range(0..25) {
         0 => Frame::Welcome { token: first, worker_index: second as u8, worker_count: third as u8 },
         1 => Frame::Close(CloseReason::Unavailable { retry_after_ms: first as u32 }),
         2 => Frame::Ping { sent_at: first, heartbeat_ms: second as u32 },
@@ -102,6 +102,14 @@ pub fn draw_frame(rng: &mut StdRng) -> Vec<u8> {
             }),
         },
         19 => Frame::Retire,
+        22 => Frame::Demand(Demand { rate: first as u32, weight: second as u32, train_rate: third as u32 }),
+        23 => Frame::Allocation(Allocation {
+            share_rate: flag.then_some(first as u32),
+            queue_delay: second as u32,
+            is_competing: third % 2 == 0,
+            initial_window: third as u8,
+        }),
+        24 => Frame::Spread { account: AccountId(second), percent: first as u16 },
         18 => Frame::ConnectionRequest { count: first as u8 },
         15 => Frame::Padding,
         16 => Frame::Gossip { is_last: flag, fragment: &bytes },

@@ -1,0 +1,361 @@
+//! One controller for all the links that cross one direction of a connector's port (RFC 8382, RFC 8699).
+//!
+//! A queue at the port delays every link, so the least of their queueing delays is the port's. This controller keeps
+//! that delay short, and divides its rate into equal shares for clients. A link's own controller sees only the rest of
+//! its delay, so no delay is answered twice. `journal/shared-bottleneck.md` has the measurements.
+
+use std::time::Duration;
+
+use slab::Slab;
+
+use super::{
+    INITIAL_WINDOW, MIN_RATE, PACKET, SentRecord,
+    baseline::{Baseline, DRIFT, subtract_delays},
+    estimator::{Estimator, MIN_ROUND, Sample},
+};
+use crate::{
+    Instant,
+    wire::{Allocation, Delays, Demand},
+};
+
+const STEPS_PER_ROUND: f64 = 5.0;
+/// A link hears of a change an RTT and one of its packets later. A round is this many times that delay, and a queue is
+/// corrected within this many rounds.
+const DAMPING: f64 = 1.5;
+const MAX_PACKET_INTERVAL: f64 = 0.4;
+/// A lower rate would keep links from hearing that it has risen again.
+const MIN_GAIN: f64 = 0.5;
+const MIN_SHARE_RATE: f64 = 500.0;
+/// The rate grows only while it is below this many times the delivered rate.
+const MAX_LEAD: f64 = 1.5;
+/// Beside other TCP traffic the kernels' windows find the rate, and the shares exceed it by this factor.
+const COMPETING_LEAD: f64 = 1.3;
+/// The delivered rate is averaged over a round, or at least this long.
+const MIN_RATE_MEMORY: f64 = 0.1;
+const PEAK_RATE_MEMORY: f64 = 60.0;
+/// A link that the port does not limit reports rarely, and counts as active for this long after each report.
+const UNLIMITED_ACTIVE_TIME: f64 = 0.3;
+/// The port stops limiting after this long without a queue or an unmet demand.
+const RELEASE_TIME: f64 = 3.0;
+/// The hosts' timers and bursts explain this much delay.
+const HOST_DELAY: f64 = 0.002;
+/// Jitter is the mean difference between two pings at light load. See `get_jitter_margin`.
+const MAX_JITTER_GAIN: f64 = 20.0;
+/// Closer pings share their jitter, and between distant ones another program's queue can change.
+const MIN_PING_INTERVAL: f64 = 0.03;
+/// The initial windows of all links together are this much of the capacity, or at least this many packets.
+const INITIAL_WINDOWS_TIME: f64 = 0.1;
+const MIN_INITIAL_PACKETS: f64 = 60.0;
+
+/// What one direction of a connector's port carries.
+#[derive(Debug, Clone, Copy, Default, PartialEq)]
+pub struct BottleneckEstimate {
+    /// Recent paced traffic.
+    pub delivered_bytes_per_second: u64,
+    /// One client's share. `None` unless the port is what limits the links.
+    pub share_bytes_per_second: Option<u64>,
+    pub queue_delay: Duration,
+    /// Other programs' traffic holds the queue.
+    pub is_competing: bool,
+}
+
+/// What the controller knows of one link.
+#[derive(Debug, Default)]
+pub(super) struct Member {
+    /// The lowest one-way delay, and when the clocks' drift was last added to it.
+    base: Option<(u32, Instant)>,
+    rtt: f64,
+    demand: Demand,
+    /// The latest report's time and queueing delay.
+    sampled_at: Instant,
+    delay: f64,
+    active_until: Instant,
+}
+
+impl Member {
+    /// Returns the queueing delay. A link's first sample is taken to have met `common_delay`.
+    fn measure_delay(&mut self, now: Instant, delay: u32, common_delay: f64) -> f64 {
+        let (base, updated_at) = self.base.unwrap_or((delay.wrapping_sub((common_delay * 1e6) as u32), now));
+        let drift_micros = ((now - updated_at).as_secs_f64() * DRIFT * 1e6) as u32;
+        let queue_delay = subtract_delays(delay, base.wrapping_add(drift_micros));
+        self.base = Some(match drift_micros {
+            _ if queue_delay < 0.0 => (delay, now),
+            // Smaller steps would be rounded away.
+            0..100 => (base, updated_at),
+            _ => (base.wrapping_add(drift_micros), now),
+        });
+        queue_delay.max(0.0)
+    }
+}
+
+/// The links that have reported lately.
+struct ActiveLinks {
+    demands: Vec<Demand>,
+    mean_rtt: f64,
+    min_delay: f64,
+}
+
+#[derive(Debug)]
+pub(super) struct Bottleneck {
+    pub members: Slab<Member>,
+    baseline: Baseline,
+    estimator: Estimator,
+    /// The least queueing delay of the active links, before `baseline` and `jitter` explain a part of it.
+    common_delay: f64,
+    /// The time and the queueing delay of the last ping that has measured `jitter`.
+    last_ping: (Instant, f64),
+    jitter: f64,
+    high_ping_delay: f64,
+    /// What the links have delivered since `stepped_at`.
+    byte_count: f64,
+    stepped_at: Instant,
+    delivered_rate: f64,
+    peak_rate: f64,
+    /// It outlives pauses and links, and is 0 until one has sent a train.
+    capacity: f64,
+    /// For how long there has been neither a queue nor an unmet demand.
+    quiet_time: f64,
+    /// The sum of the rates that `allocation` allows.
+    rate: f64,
+    allocation: Allocation,
+}
+
+impl Default for Bottleneck {
+    fn default() -> Self {
+        Self {
+            members: Slab::new(),
+            baseline: Baseline::for_port(),
+            estimator: Estimator::new(MIN_ROUND),
+            common_delay: 0.0,
+            last_ping: (Instant::ZERO, 0.0),
+            jitter: 0.0,
+            high_ping_delay: 0.0,
+            byte_count: 0.0,
+            stepped_at: Instant::ZERO,
+            delivered_rate: 0.0,
+            peak_rate: 0.0,
+            capacity: 0.0,
+            quiet_time: 0.0,
+            rate: 0.0,
+            allocation: Allocation::default(),
+        }
+    }
+}
+
+impl Bottleneck {
+    /// `delay` is one way, in microseconds, with the offset between the clocks.
+    pub fn record_ping(&mut self, now: Instant, key: usize, delay: u32, rtt: Duration) -> Allocation {
+        self.members[key].rtt = rtt.as_secs_f64();
+        let delay = self.members[key].measure_delay(now, delay, self.common_delay);
+        if (now - self.last_ping.0).as_secs_f64() >= MIN_PING_INTERVAL && self.delivered_rate <= self.peak_rate / 4.0 {
+            let change = (delay - std::mem::replace(&mut self.last_ping, (now, delay)).1).abs();
+            // A retransmitted ping has little effect.
+            self.jitter += (change.min(3.0 * self.jitter + HOST_DELAY) - self.jitter) / 32.0;
+            self.high_ping_delay +=
+                (delay - self.high_ping_delay) / if delay > self.high_ping_delay { 2.0 } else { 128.0 };
+        }
+        self.run_due_step(now);
+        self.allocation
+    }
+
+    /// `byte_count` bytes have arrived with `delays` since the link's last report.
+    pub fn record_report(
+        &mut self,
+        now: Instant,
+        (key, demand): (usize, Demand),
+        byte_count: u64,
+        delays: Option<Delays>,
+    ) -> Allocation {
+        self.byte_count += byte_count as f64;
+        let Some(delays) = delays else { return self.allocation };
+        let member = &mut self.members[key];
+        member.delay = member.measure_delay(now, delays.min, self.common_delay);
+        (member.demand, member.sampled_at, member.active_until) = (demand, now, Instant::NEVER);
+        self.run_due_step(now);
+        let get_two_intervals = |share_rate: u32| 2.0 * PACKET / (f64::from(share_rate) * demand.get_weight());
+        let report_interval = self.allocation.share_rate.map_or(UNLIMITED_ACTIVE_TIME, get_two_intervals);
+        let member = &mut self.members[key];
+        let active_time = report_interval.min(RELEASE_TIME) + member.rtt + member.delay + MIN_RATE_MEMORY / 2.0;
+        member.active_until = now + Duration::from_secs_f64(active_time);
+        self.allocation
+    }
+
+    pub fn get_estimate(&self) -> BottleneckEstimate {
+        BottleneckEstimate {
+            delivered_bytes_per_second: self.delivered_rate as u64,
+            share_bytes_per_second: self.allocation.share_rate.map(u64::from),
+            queue_delay: Duration::from_secs_f64(if self.is_limiting() { self.estimator.queue_delay } else { 0.0 }),
+            is_competing: self.allocation.is_competing,
+        }
+    }
+
+    fn is_limiting(&self) -> bool {
+        self.allocation.share_rate.is_some()
+    }
+
+    fn run_due_step(&mut self, now: Instant) {
+        let (interval, round) = ((now - self.stepped_at).as_secs_f64(), self.estimator.get_round());
+        if interval < round / STEPS_PER_ROUND {
+            return;
+        }
+        let byte_count = std::mem::take(&mut self.byte_count);
+        self.stepped_at = now;
+        self.delivered_rate += (byte_count - self.delivered_rate * interval) / (interval + round.max(MIN_RATE_MEMORY));
+        self.peak_rate = (self.peak_rate * (-interval / PEAK_RATE_MEMORY).exp()).max(self.delivered_rate);
+        let links = self.collect_active_links(now);
+        let train_rate = links.demands.iter().map(|demand| demand.train_rate).filter(|&rate| rate > 0).min();
+        self.capacity = match self.is_limiting() {
+            true => self.estimator.rate,
+            false => train_rate.map_or(self.capacity, f64::from).max(self.delivered_rate),
+        };
+        let packet_count = (self.capacity * INITIAL_WINDOWS_TIME / PACKET).max(MIN_INITIAL_PACKETS);
+        let initial_window = (packet_count / self.members.len() as f64).clamp(2.0, INITIAL_WINDOW) as u8;
+        let allocation = self.update_rate(now, links, byte_count, interval);
+        self.allocation = Allocation { initial_window, ..allocation.unwrap_or_default() };
+    }
+
+    fn collect_active_links(&self, now: Instant) -> ActiveLinks {
+        let mut members: Vec<_> = self.members.iter().map(|(_, it)| it).filter(|it| now < it.active_until).collect();
+        members.sort_by_key(|member| std::cmp::Reverse(member.sampled_at));
+        // One link without a queue shows that the others' are their own. Once the port limits, recent samples suffice.
+        let max_age = if self.is_limiting() { self.estimator.get_round() / 2.0 } else { f64::INFINITY };
+        let recent_count = members.partition_point(|member| (now - member.sampled_at).as_secs_f64() < max_age);
+        ActiveLinks {
+            demands: members.iter().map(|member| member.demand).collect(),
+            mean_rtt: members.iter().map(|member| member.rtt).sum::<f64>() / members.len() as f64,
+            min_delay: members.iter().take(recent_count.max(2)).map(|it| it.delay).fold(f64::INFINITY, f64::min),
+        }
+    }
+
+    /// On a path that jitters and keeps packets in order, delay rises with the packet rate although nothing queues. A
+    /// high delay with little jitter is another program's queue instead.
+    fn get_jitter_margin(&self) -> f64 {
+        self.high_ping_delay.min(MAX_JITTER_GAIN * self.jitter)
+    }
+
+    /// Returns the delay of the port's queue.
+    fn measure_queue(&mut self, now: Instant, common_delay: f64) -> f64 {
+        let rise = common_delay - std::mem::replace(&mut self.common_delay, common_delay);
+        let min = ((common_delay - self.get_jitter_margin()) * 1e6) as u32;
+        let delays = Delays { min, latest_above_min: 0, max_rise: (rise * 1e6) as u32 };
+        let sent_at = now - Duration::from_secs_f64(common_delay + self.estimator.get_round());
+        let record = SentRecord { sent_at, ..SentRecord::default() };
+        // The links drain at the same times.
+        self.baseline.start_due_drain(now, &self.estimator);
+        let [in_flight_bytes, peak_bytes] = [self.delivered_rate, self.peak_rate].map(|it| it * 2.0 * MIN_RATE_MEMORY);
+        self.baseline.check_backoff(in_flight_bytes, peak_bytes);
+        let delay = self.baseline.record_report(now, &record, delays, in_flight_bytes, &self.estimator);
+        self.estimator.allowance = self.baseline.get_allowance();
+        delay
+    }
+
+    /// Returns `None` if the port limits nothing. A single link's own controller needs no help.
+    fn update_rate(&mut self, now: Instant, links: ActiveLinks, byte_count: f64, interval: f64) -> Option<Allocation> {
+        let ActiveLinks { mut demands, mean_rtt, min_delay } = links;
+        if demands.len() < 2 {
+            self.common_delay = 0.0;
+            return None;
+        }
+        let (delay, link_count, was_limiting) =
+            (self.measure_queue(now, min_delay), demands.len() as f64, self.is_limiting());
+        let estimator = &mut self.estimator;
+        let has_unmet_demand = demands.iter().map(|demand| f64::from(demand.rate)).sum::<f64>() > self.rate;
+        let may_grow =
+            has_unmet_demand && estimator.rate < MAX_LEAD * self.delivered_rate + link_count * MIN_SHARE_RATE;
+        let is_queued = delay > estimator.get_target();
+        self.quiet_time = if is_queued || may_grow { 0.0 } else { self.quiet_time + interval };
+        if self.quiet_time > RELEASE_TIME || !(was_limiting || is_queued) {
+            estimator.path_rtt = mean_rtt;
+            return None;
+        } else if !was_limiting {
+            estimator.rate = self.delivered_rate.max(MIN_RATE);
+            estimator.delivered_rate = estimator.rate;
+        }
+        let packet_time = PACKET / estimator.rate;
+        let round = DAMPING * (mean_rtt + (link_count * packet_time).min(MAX_PACKET_INTERVAL));
+        let sample = Sample {
+            rtt: round + delay,
+            queue_delay: delay,
+            latest_delay: delay,
+            train_bytes: 0.0,
+            max_rise: None,
+            // `interval` is a time between arrivals, which includes the queue's growth.
+            interval: (interval - (delay - estimator.queue_delay)).max(0.0),
+            byte_count,
+            was_backlogged: true,
+            was_limited: may_grow,
+        };
+        estimator.record_sample(&sample, f64::INFINITY);
+        estimator.path_rtt = round;
+        self.rate = estimator.get_pacing_rate(delay, DAMPING * estimator.get_round()).max(MIN_GAIN * estimator.rate);
+        let is_competing = self.baseline.is_competing();
+        if is_competing {
+            self.rate = self.rate.min(COMPETING_LEAD * self.delivered_rate + link_count * MIN_RATE);
+            // A link that its kernel holds back for a moment keeps its share.
+            demands.iter_mut().for_each(|demand| demand.rate = demand.rate.saturating_mul(3));
+        }
+        // The packets of links that pace independently meet at random, and queue by the square root of their number.
+        let noise = self.get_jitter_margin() + 2.0 * link_count.sqrt() * packet_time + HOST_DELAY;
+        tracing::trace!(event = "port_step", link_count, rate = self.rate, delay, estimator = ?self.estimator);
+        Some(Allocation {
+            share_rate: Some(compute_share_rate(self.rate, &mut demands).max(MIN_SHARE_RATE) as u32),
+            queue_delay: ((DAMPING * delay + noise) * 1e6) as u32,
+            is_competing,
+            ..Allocation::default()
+        })
+    }
+}
+
+/// Returns the max-min fair rate of one client: links that need less than their shares leave the rest to the others.
+fn compute_share_rate(mut rate: f64, demands: &mut [Demand]) -> f64 {
+    let get_need = |demand: &Demand| f64::from(demand.rate) / demand.get_weight();
+    demands.sort_by(|first, second| get_need(first).total_cmp(&get_need(second)));
+    let mut weight: f64 = demands.iter().map(|demand| demand.get_weight()).sum();
+    for demand in &demands[..demands.len() - 1] {
+        if get_need(demand) >= rate / weight {
+            break;
+        }
+        (rate, weight) = (rate - f64::from(demand.rate), weight - demand.get_weight());
+    }
+    rate / weight
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_link_leaves_what_it_does_not_need_to_the_clients_of_the_others() {
+        let compute = |demands: [(f64, f64); 3]| {
+            compute_share_rate(1000.0, &mut demands.map(|(rate, weight)| Demand::new(rate, weight, 0.0)))
+        };
+        assert_eq!(compute([(1e6, 1.0), (1e6, 3.0), (1e6, 6.0)]), 100.0);
+        assert_eq!(compute([(1e6, 1.0), (1e6, 3.0), (200.0, 6.0)]), 200.0);
+        assert_eq!(compute([(10.0, 1.0), (100.0, 1.0), (20.0, 1.0)]), 970.0);
+    }
+
+    /// Each link reports every 10 ms for a second. Its clock is offset, and its queue is `delays_ms` after the pings.
+    fn find_share_rate(delays_ms: &[u32]) -> Option<u32> {
+        let (mut bottleneck, start) = (Bottleneck::default(), Instant::ZERO + Duration::from_secs(100));
+        let get_offset = |key: usize| (key as u32).wrapping_mul(0x9000_0000);
+        for _ in delays_ms {
+            let key = bottleneck.members.insert(Member::default());
+            bottleneck.record_ping(start, key, get_offset(key), Duration::from_millis(20));
+        }
+        for step in 1..=50 {
+            for (key, delay_ms) in delays_ms.iter().enumerate() {
+                let delays = Delays { min: get_offset(key) + 1000 * delay_ms, latest_above_min: 0, max_rise: 0 };
+                let (now, demand) = (start + Duration::from_millis(10) * step, Demand::new(1e6, 1.0, 0.0));
+                bottleneck.record_report(now, (key, demand), 5000, Some(delays));
+            }
+        }
+        bottleneck.allocation.share_rate
+    }
+
+    #[test]
+    fn only_a_queue_that_every_active_link_meets_is_the_ports() {
+        assert!(find_share_rate(&[30, 30, 30]).is_some_and(|rate| rate < 500_000));
+        assert_eq!(find_share_rate(&[0, 30, 30]), None);
+        assert_eq!(find_share_rate(&[30]), None);
+    }
+}

@@ -1,0 +1,113 @@
+//! Many clients fill one port. Each gets an equal share, the queue stays short, and nothing looks like a failure.
+
+use std::time::Duration;
+
+use weir_directory::Role;
+use weir_sim::{AccessLink, Expectation, Failure, HostId, LinkLocation, Simulation, StreamPlan, Topology};
+
+use crate::{credit::count_read_bytes, support::*};
+
+const MEASURED_TIME: Duration = seconds(20);
+
+#[derive(Debug)]
+struct Shares {
+    /// The slowest transfer over the mean.
+    fairness: f64,
+    utilization: f64,
+    keystroke_p99: Duration,
+    interruption_count: usize,
+}
+
+/// The connector has two workers and 24 links.
+fn create_site(client_count: usize) -> Topology {
+    let mut topology = Topology::default();
+    (topology.relay_config.worker_count, topology.connector_config.worker_count) = (4, 2);
+    (0..6).for_each(|_| _ = topology.add_relay(0));
+    topology.add_connector(0, 0);
+    (0..client_count).for_each(|_| _ = topology.add_client(0, AccessLink::new(200_000_000, millis(50))));
+    topology
+}
+
+/// Every client types, and then all start a transfer at once. `location` is the port that they fill.
+fn measure_shares(simulation: &mut Simulation, is_upload: bool, location: LinkLocation) -> Result<Shares, Failure> {
+    (simulation.expectation, simulation.steps_per_conservation_check) = (Expectation::Safety, 100_000);
+    let clients = simulation.topology().select_hosts(Role::Client);
+    simulation.run_for(seconds(3))?;
+    let start_typing = |(index, &client): (u32, &HostId)| {
+        let plan = StreamPlan::keystrokes(client, 0, millis(500), 1000);
+        simulation.add_stream(StreamPlan { start_delay: millis(37) * index, ..plan })
+    };
+    let keystrokes: Vec<_> = (0..).zip(&clients).map(start_typing).collect();
+    simulation.run_for(seconds(6))?;
+    let plan = if is_upload { StreamPlan::upload } else { StreamPlan::download };
+    let transfers: Vec<_> = clients.iter().map(|&client| simulation.add_stream(plan(client, 0, 1 << 40))).collect();
+    // A session whose first rate falls as the others start may move once, and repeat its window.
+    simulation.run_for(seconds(20))?;
+
+    keystrokes.iter().for_each(|&handle| simulation.reset_latencies(handle));
+    let read_counts = |it: &Simulation| transfers.iter().map(|&handle| count_read_bytes(it, &[handle])).collect();
+    let (start_counts, start_statistics): (Vec<u64>, _) =
+        (read_counts(simulation), simulation.get_link_statistics(location));
+    let capacity = simulation.compute_link_capacity(location, MEASURED_TIME);
+    simulation.run_for(MEASURED_TIME)?;
+    let end_counts: Vec<u64> = read_counts(simulation);
+    let counts = end_counts.iter().zip(&start_counts).map(|(end, start)| (end - start) as f64);
+    let mut latencies = simulation.get_stream(keystrokes[0]).latency_micros.clone();
+    keystrokes[1..].iter().for_each(|&handle| latencies += &simulation.get_stream(handle).latency_micros);
+    Ok(Shares {
+        fairness: counts.clone().fold(f64::INFINITY, f64::min) * clients.len() as f64 / counts.sum::<f64>(),
+        utilization: (simulation.get_link_statistics(location).byte_count - start_statistics.byte_count) as f64
+            / capacity,
+        keystroke_p99: Duration::from_micros(latencies.value_at_quantile(0.99)),
+        interruption_count: count_interruptions(simulation),
+    })
+}
+
+fn measure_site(link: &str, is_upload: bool, seed: u64) -> Result<Shares, Failure> {
+    let (mut simulation, _) = start_simulation(create_site(30), seed)?;
+    let connector = simulation.topology().select_hosts(Role::Connector)[0];
+    simulation.update_port(connector, |_| link.parse().unwrap());
+    let location = if is_upload { LinkLocation::Downlink(connector) } else { LinkLocation::Uplink(connector) };
+    measure_shares(&mut simulation, is_upload, location)
+}
+
+#[test]
+fn clients_get_equal_shares_of_a_sites_port_in_both_directions() -> TestResult {
+    for (seed, is_upload) in [(1, false), (2, true)] {
+        let shares = measure_site("rate=10 delay=5 queue=200", is_upload, seed)?;
+        assert!(shares.fairness > 0.9 && shares.utilization > 0.9 && shares.interruption_count == 0, "{shares:?}");
+        // The path's RTT is about 70 ms.
+        assert!(shares.keystroke_p99 < millis(130), "{shares:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn downloads_that_fill_a_slow_site_interrupt_no_stream() -> TestResult {
+    for seed in 1..=3 {
+        let shares = measure_site("rate=2 delay=5 queue=200", false, seed)?;
+        assert!(shares.fairness > 0.8 && shares.utilization > 0.85 && shares.interruption_count == 0, "{shares:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn jitter_at_a_site_is_not_taken_for_a_queue() -> TestResult {
+    let shares = measure_site("rate=20 delay=5 jitter=60 queue=200", false, 1)?;
+    assert!(shares.fairness > 0.8 && shares.utilization > 0.8, "{shares:?}");
+    Ok(())
+}
+
+#[test]
+fn a_slow_relay_does_not_limit_the_port_of_its_connector() -> TestResult {
+    let (mut simulation, _) = start_simulation(create_site(12), 1)?;
+    let [connector, relay] = [Role::Connector, Role::Relay].map(|role| simulation.topology().select_hosts(role)[0]);
+    simulation.update_port(connector, |_| "rate=20 delay=5 queue=200".parse().unwrap());
+    simulation.set_link_config(LinkLocation::Pair(connector, relay), "rate=1 queue=200".parse().unwrap());
+    let shares = measure_shares(&mut simulation, false, LinkLocation::Uplink(connector))?;
+    assert!(shares.utilization > 0.9, "{shares:?}");
+    let [outbound, inbound] = simulation.get_connector(connector).unwrap().get_port_estimates();
+    assert!((2_000_000..2_500_000).contains(&outbound.delivered_bytes_per_second), "{outbound:?}");
+    assert!(outbound.share_bytes_per_second.is_some() && inbound.share_bytes_per_second.is_none(), "{inbound:?}");
+    Ok(())
+}
