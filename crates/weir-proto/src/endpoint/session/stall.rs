@@ -16,6 +16,9 @@ const MIN_REPEAT_INTERVAL: Duration = Duration::from_millis(1800);
 const MAX_BACKOFF_EXPONENT: u8 = 4;
 /// An outage says nothing about the link's pace.
 const MAX_USUAL_INTERVAL: Duration = Duration::from_secs(2);
+/// An interval also ends after what the channel's highest recent rate delivers in this time, if that is less than a quarter.
+const PROGRESS_TIME: Duration = Duration::from_millis(250);
+const MIN_PROGRESS: u64 = 2 << 10;
 /// After this many intervals on one subflow, the first timeout is evidence against it.
 const ESTABLISHED_COUNT: u8 = 4;
 /// Behind a saturated CPU a transfer waits seconds for its turn, and only this many timeouts are evidence.
@@ -35,6 +38,11 @@ pub(super) struct StallDetector {
     started_at: Instant,
     /// The interval ends with an acknowledgement beyond this offset.
     awaited_offset: u64,
+    start_offset: u64,
+    /// The interval awaits less than a quarter, so it does not count towards `ESTABLISHED_COUNT`.
+    is_shortened: bool,
+    /// The most bytes that a recent interval has acknowledged, scaled to `PROGRESS_TIME`.
+    peak_progress: u64,
     /// The longest recent interval.
     usual_interval: Duration,
     completed_count: u8,
@@ -49,7 +57,10 @@ pub(super) struct StallDetector {
 
 impl StallDetector {
     pub fn start_interval(&mut self, now: Instant, acknowledged: u64, in_flight: u64) {
-        (self.started_at, self.awaited_offset, self.timeout_count) = (now, acknowledged + in_flight / 4, 0);
+        // A small share of a full link needs many seconds for a quarter of the first window.
+        let byte_count = (in_flight / 4).min(self.peak_progress.max(MIN_PROGRESS));
+        (self.started_at, self.awaited_offset, self.timeout_count) = (now, acknowledged + byte_count, 0);
+        (self.start_offset, self.is_shortened) = (acknowledged, byte_count < in_flight / 4);
     }
 
     /// The channel has a new subflow, which must repeat what was in flight and may have to dial first.
@@ -67,7 +78,10 @@ impl StallDetector {
             self.usual_interval =
                 (self.usual_interval * 7 / 8).max((now - self.started_at).min(limit).min(MAX_USUAL_INTERVAL));
             let max_count = if acknowledged > self.restart_offset { u8::MAX } else { ESTABLISHED_COUNT - 1 };
-            self.completed_count = self.completed_count.saturating_add(1).min(max_count);
+            self.completed_count = self.completed_count.saturating_add((!self.is_shortened).into()).min(max_count);
+            let gain = PROGRESS_TIME.div_duration_f64((now - self.started_at).max(PROGRESS_TIME / 4));
+            self.peak_progress =
+                (self.peak_progress * 3 / 4).max(((acknowledged - self.start_offset) as f64 * gain) as u64);
             self.start_interval(now, acknowledged, in_flight);
         }
     }
@@ -122,6 +136,19 @@ mod tests {
         assert_eq!(detector.get_deadline(RTT), get_time(900));
         detector.record_timeout(get_time(900), false);
         assert!(detector.get_stall().is_some_and(|stall| stall.offset == 1_025_000 && !stall.is_repeated));
+    }
+
+    #[test]
+    fn a_transfer_that_has_always_been_a_trickle_is_no_stall() {
+        let mut detector = StallDetector::default();
+        for index in 1..=80 {
+            let now = get_time(500 * index);
+            while detector.get_deadline(RTT) <= now {
+                detector.record_timeout(detector.get_deadline(RTT), false);
+            }
+            assert!(detector.get_stall().is_none(), "index = {index}");
+            detector.apply_ack(now, 2000 * index, 160_000);
+        }
     }
 
     #[test]
