@@ -22,3 +22,7 @@ and need a limit across links, which is not implemented. One lead is that links 
 | 2 Mbit/s, 40 clients that type and download | 134 interruptions, downloads of 0.54 Mbit/s | None, 0.32 Mbit/s |
 | 20 Mbit/s with 60 ms of jitter, 20 clients | 13.4 Mbit/s | 8.4 Mbit/s |
 | 10 Mbit/s beside a CUBIC flow, 20 clients | 6.7 Mbit/s | 5.7 Mbit/s |
+
+## With one controller for the port
+
+The lead above was right: links competed with each other. [shared-bottleneck.md](../shared-bottleneck.md) has the fix, and `shared_port::downloads_that_fill_a_slow_site_interrupt_no_stream` tests it. The expected failure above remains. Its 40 clients type five times a second, and that traffic, its copies and the heartbeats of 48 links are outside the port's controller. That case was not traced again.

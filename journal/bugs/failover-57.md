@@ -20,3 +20,7 @@ Each of the first three counts is the 99th percentile of a Poisson distribution 
 **Cause of the shared queue's delay.** A trace of `Baseline::finish_observation` on 36 trials shows it in all four failing ones, and in one that passed. A link backs off, sees a queue of 18 to 31 ms that its siblings still hold, and takes it for TCP's. It then tolerates four times that queue. In three trials, links went on to take the longer queue for TCP's in turn: 18, 85 and 282 ms within 8 s.
 
 **Still open.** Links that share a bottleneck need one baseline and one decision to compete. No fix was tried. The policer's drops were not traced, and have only their bound as a test.
+
+## With one controller for the port
+
+A connector's links now have one baseline and one decision to compete ([shared-bottleneck.md](../shared-bottleneck.md)). None of 600 trials adds 120 ms, so the expected failure is deleted, and the limit is 1 of 120. The other three cases are unchanged.

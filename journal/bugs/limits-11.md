@@ -1,6 +1,6 @@
 # limits-11: one client's slow streams lower others' shares
 
-Status: open
+Status: fixed
 
 A model-run test of overload found it: beside 2,000 slow streams on 400 circuits, others kept 79% of their share of a connector's link.
 
@@ -17,3 +17,7 @@ failed with it, also together with the port limit of failover-43.md, so both wer
 `slow-2000-streams-400-circuits`, and 37.7 beside `tiny-writes-400-circuits`.
 
 **Cost.** None.
+
+## With one controller for the port
+
+Each client now gets one rate at the connector's port, and its interactive cells beyond 20 a second count against it ([shared-bottleneck.md](../shared-bottleneck.md)). `shares::slow_streams_on_many_circuits_gain_nothing_on_a_slow_port` is no longer an expected failure. The script above was not run again.

@@ -17,3 +17,7 @@ to 8. It fails without the fix.
 **Reruns.** The slowest upload now gets 82 to 99% of the mean on those seeds.
 
 **Cost.** A full port with many transfers holds up to 4 ms more queue (calculated).
+
+## With one controller for the port
+
+Equal clients' downloads still differed threefold. See [shared-bottleneck.md](../shared-bottleneck.md) and `shared_port::clients_get_equal_shares_of_a_sites_port_in_both_directions`.

@@ -1,6 +1,6 @@
 # limits-22: more circuits take a larger share of a site's uplink
 
-Status: partly fixed
+Status: fixed
 
 Found by a model tester of core. Beside a client with 12 circuits, others got 50 to 54% of a share of 10 Mbit/s.
 
@@ -23,3 +23,7 @@ Scaling that part for weights below 1 raised the mean of 10 seeds from 48 to 60%
 **Reruns.** `core/site_link_shares.py`: 90% of a share, and 85% with `download_count=24`.
 
 **Cost.** One lock a second for each account and link of a connector. Not measured.
+
+## With one controller for the port
+
+The connector divides its port by client in both directions, and the count of sending links is deleted ([shared-bottleneck.md](../shared-bottleneck.md)). `shares::many_circuits_gain_nothing_on_a_slow_port` is no longer an expected failure, and `shared_port::clients_get_equal_shares_of_a_sites_port_in_both_directions` is new.

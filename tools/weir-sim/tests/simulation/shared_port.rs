@@ -111,3 +111,18 @@ fn a_slow_relay_does_not_limit_the_port_of_its_connector() -> TestResult {
     assert!(outbound.share_bytes_per_second.is_some() && inbound.share_bytes_per_second.is_none(), "{inbound:?}");
     Ok(())
 }
+
+/// Open bugs. Each test is expected to fail.
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "streams were interrupted")]
+    fn clients_behind_one_router_do_not_interrupt_each_other() {
+        let (mut simulation, gateway) = start_simulation(create_site(20), 1).unwrap();
+        simulation.update_port(gateway, |_| "rate=2 delay=5 queue=200".parse().unwrap());
+        simulation.share_port(gateway, &simulation.topology().select_hosts(Role::Client));
+        let shares = measure_shares(&mut simulation, false, LinkLocation::Downlink(gateway)).unwrap();
+        assert!(shares.interruption_count == 0, "streams were interrupted: {shares:?}");
+    }
+}
