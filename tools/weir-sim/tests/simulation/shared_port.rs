@@ -112,6 +112,21 @@ fn a_slow_relay_does_not_limit_the_port_of_its_connector() -> TestResult {
     Ok(())
 }
 
+#[test]
+fn many_uploaders_on_small_relays_interrupt_no_stream() -> TestResult {
+    let mut topology = create_topology(3);
+    topology.relay_config.total_buffer_limit = 4 << 20;
+    let clients = [(); 300].map(|()| topology.add_client(0, AccessLink::BROADBAND));
+    let connector = topology.select_hosts(Role::Connector)[0];
+    (1..=3).try_for_each(|seed| {
+        let (mut simulation, _) = start_simulation(topology.clone(), seed)?;
+        simulation.steps_per_conservation_check = 10_000;
+        simulation.update_port(connector, |link| link.with_rate_mbit(10.0).with_queue_time(millis(20)));
+        clients.iter().for_each(|&client| _ = simulation.add_stream(StreamPlan::upload(client, 0, 1 << 30)));
+        simulation.run_for(seconds(30))
+    })
+}
+
 /// Open bugs. Each test is expected to fail.
 mod known_issues {
     use super::*;

@@ -4,8 +4,7 @@
 mod known_issues {
     use std::time::Duration;
 
-    use weir_directory::Role;
-    use weir_sim::{AccessLink, Expectation, StreamPlan};
+    use weir_sim::{Expectation, StreamPlan};
 
     use crate::support::*;
 
@@ -35,22 +34,6 @@ mod known_issues {
             simulation.run_for(seconds(10))?;
             (0..4).for_each(|_| _ = simulation.add_stream(StreamPlan::download(client, 0, 1_000_000)));
             simulation.run_for(seconds(60))
-        });
-    }
-
-    /// About one seed in three fails.
-    #[test]
-    fn many_uploaders_on_small_relays_interrupt_no_stream() {
-        let mut topology = create_topology(3);
-        topology.relay_config.total_buffer_limit = 4 << 20;
-        let clients = [(); 300].map(|()| topology.add_client(0, AccessLink::BROADBAND));
-        let connector = topology.select_hosts(Role::Connector)[0];
-        assert_failure_count(1..=3, 2, "no fault touched", |seed| {
-            let (mut simulation, _) = start_simulation(topology.clone(), seed)?;
-            simulation.steps_per_conservation_check = 10_000;
-            simulation.update_port(connector, |link| link.with_rate_mbit(10.0).with_queue_time(millis(20)));
-            clients.iter().for_each(|&client| _ = simulation.add_stream(StreamPlan::upload(client, 0, 1 << 30)));
-            simulation.run_for(seconds(30))
         });
     }
 }

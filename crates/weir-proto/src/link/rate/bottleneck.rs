@@ -209,7 +209,9 @@ impl Bottleneck {
             false => train_rate.map_or(self.capacity, f64::from).max(self.delivered_rate),
         };
         let packet_count = (self.capacity * INITIAL_WINDOWS_TIME / PACKET).max(MIN_INITIAL_PACKETS);
-        let initial_window = (packet_count / self.members.len() as f64).clamp(2.0, INITIAL_WINDOW) as u8;
+        let initial_window = packet_count / self.members.len() as f64;
+        // The default allocation needs no frame.
+        let initial_window = if initial_window < INITIAL_WINDOW { initial_window.max(2.0) as u8 } else { 0 };
         let allocation = self.update_rate(now, links, byte_count, interval);
         self.allocation = Allocation { initial_window, ..allocation.unwrap_or_default() };
     }
