@@ -1,7 +1,8 @@
 //! Notices that a paced channel's data has stopped, or has slowed to a fraction of its usual rate.
 //!
 //! Time is divided into intervals. One ends when a quarter of what was in flight at its start has been acknowledged,
-//! so a trickle does not end it. An interval that lasts far longer than the recent ones is a stall.
+//! so a trickle does not end it, unless the channel has not been faster.
+//! An interval that lasts far longer than the recent ones is a stall.
 
 use std::time::Duration;
 
@@ -16,9 +17,8 @@ const MIN_REPEAT_INTERVAL: Duration = Duration::from_millis(1800);
 const MAX_BACKOFF_EXPONENT: u8 = 4;
 /// An outage says nothing about the link's pace.
 const MAX_USUAL_INTERVAL: Duration = Duration::from_secs(2);
-/// An interval also ends after what the channel's highest recent rate delivers in this time, if that is less than a quarter.
-const PROGRESS_TIME: Duration = Duration::from_millis(250);
-const MIN_PROGRESS: u64 = 2 << 10;
+/// In bytes per second.
+const MIN_STEADY_RATE: f64 = 500.0;
 /// After this many intervals on one subflow, the first timeout is evidence against it.
 const ESTABLISHED_COUNT: u8 = 4;
 /// Behind a saturated CPU a transfer waits seconds for its turn, and only this many timeouts are evidence.
@@ -39,10 +39,8 @@ pub(super) struct StallDetector {
     /// The interval ends with an acknowledgement beyond this offset.
     awaited_offset: u64,
     start_offset: u64,
-    /// The interval awaits less than a quarter, so it does not count towards `ESTABLISHED_COUNT`.
-    is_shortened: bool,
-    /// The most bytes that a recent interval has acknowledged, scaled to `PROGRESS_TIME`.
-    peak_progress: u64,
+    /// The highest bytes per second of a recent interval.
+    peak_rate: f64,
     /// The longest recent interval.
     usual_interval: Duration,
     completed_count: u8,
@@ -57,10 +55,8 @@ pub(super) struct StallDetector {
 
 impl StallDetector {
     pub fn start_interval(&mut self, now: Instant, acknowledged: u64, in_flight: u64) {
-        // A small share of a full link needs many seconds for a quarter of the first window.
-        let byte_count = (in_flight / 4).min(self.peak_progress.max(MIN_PROGRESS));
-        (self.started_at, self.awaited_offset, self.timeout_count) = (now, acknowledged + byte_count, 0);
-        (self.start_offset, self.is_shortened) = (acknowledged, byte_count < in_flight / 4);
+        (self.started_at, self.awaited_offset, self.timeout_count) = (now, acknowledged + in_flight / 4, 0);
+        self.start_offset = acknowledged;
     }
 
     /// The channel has a new subflow, which must repeat what was in flight and may have to dial first.
@@ -70,7 +66,13 @@ impl StallDetector {
     }
 
     pub fn apply_ack(&mut self, now: Instant, acknowledged: u64, in_flight: u64) {
-        if acknowledged > self.awaited_offset {
+        let is_complete = acknowledged > self.awaited_offset;
+        let rate =
+            acknowledged.saturating_sub(self.start_offset) as f64 / (now - self.started_at).max(MARGIN).as_secs_f64();
+        // At a small share of a full link, a quarter of the first window takes many seconds.
+        let is_steady = self.has_timed_out() && rate > MIN_STEADY_RATE.max(self.peak_rate / 2.0);
+        if is_complete || is_steady {
+            self.peak_rate = rate.max(self.peak_rate * 7.0 / 8.0);
             // The first slow interval of a fault must not excuse the second.
             let growth = if self.has_timed_out() { 4 } else { 2 };
             let limit =
@@ -78,10 +80,7 @@ impl StallDetector {
             self.usual_interval =
                 (self.usual_interval * 7 / 8).max((now - self.started_at).min(limit).min(MAX_USUAL_INTERVAL));
             let max_count = if acknowledged > self.restart_offset { u8::MAX } else { ESTABLISHED_COUNT - 1 };
-            self.completed_count = self.completed_count.saturating_add((!self.is_shortened).into()).min(max_count);
-            let gain = PROGRESS_TIME.div_duration_f64((now - self.started_at).max(PROGRESS_TIME / 4));
-            self.peak_progress =
-                (self.peak_progress * 3 / 4).max(((acknowledged - self.start_offset) as f64 * gain) as u64);
+            self.completed_count = self.completed_count.saturating_add(is_complete.into()).min(max_count);
             self.start_interval(now, acknowledged, in_flight);
         }
     }
