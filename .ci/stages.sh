@@ -53,10 +53,10 @@ finish_stages() {
     read_stage_output "$name"
     failed_stages+=("$name")
   done
-  # A viewer may show only the end of the output.
+  # A viewer may show only the end of the output, which a backtrace would fill.
   for name in "${failed_stages[@]}"; do
     echo "=== The end of $name, which failed"
-    read_stage_output "$name" | tail -n 30 | cut -c 1-400
+    read_stage_output "$name" | grep -vE '^ +([0-9]+: |at [./])' | tail -n 30 | cut -c 1-400 || true
   done
   rm -r "$stage_directory"
   echo "=== All stages, in $SECONDS s"

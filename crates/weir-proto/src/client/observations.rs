@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use rand::seq::IteratorRandom;
 use weir_directory::{AdmissionError, Name, RelayStatus, StatusBody, StatusTable};
 
 use super::Client;
@@ -26,10 +27,22 @@ const MAX_CLOSED_POLL_INTERVAL: Duration = Duration::from_secs(30);
 const ANSWER_MARGIN: Duration = Duration::from_millis(1500);
 /// After a longer time without an answer, the connector may have been back meanwhile.
 const MAX_ANSWER_GAP: Duration = Duration::from_secs(10);
+/// How many of the relays that a shortage report leaves out are dialed for each answer.
+const SHORTAGE_CHECK_COUNT: usize = 2;
 
-/// The last answer on each link.
 #[derive(Default)]
-pub(super) struct RelayReports(BTreeMap<LinkId, RelayReport>);
+pub(super) struct RelayReports {
+    /// The last answer on each link.
+    answers: BTreeMap<LinkId, RelayReport>,
+    /// These outlast the links.
+    answer_times: BTreeMap<Name, Instant>,
+}
+
+impl RelayReports {
+    fn is_refuted(&self, shortage: &ShortageReport) -> bool {
+        self.answer_times.iter().any(|(relay, &answered_at)| shortage.is_refuted_by(relay, answered_at))
+    }
+}
 
 struct RelayReport {
     received_at: Instant,
@@ -140,7 +153,11 @@ impl Client {
         unreachable_relays: &[Name],
     ) {
         let shortage = shortage.map(|shortage| ShortageReport::new(now, shortage));
-        let reports = &mut self.relay_reports.0;
+        if let Some(link) = self.links.get(link) {
+            self.relay_reports.answer_times.insert(link.peer().name.clone(), now);
+        }
+        shortage.iter().for_each(|shortage| self.check_shortage(now, shortage));
+        let reports = &mut self.relay_reports.answers;
         reports.retain(|&id, _| self.links.get(id).is_some());
         reports.insert(link, RelayReport { received_at: now, shortage, unreachable_relays: unreachable_relays.into() });
         let view = StatusView { now, statuses: &self.statuses, unreachable_relays };
@@ -167,6 +184,20 @@ impl Client {
             let first_time = if session.is_parked() { now } else { outage.failed_at };
             watch.replica_only_since = is_replica_only.then(|| since.unwrap_or(first_time));
             watch.answered_at = now;
+        }
+    }
+
+    /// Dials relays that `shortage` leaves out. One that answers shows a partition, for which no stream is reset.
+    fn check_shortage(&mut self, now: Instant, shortage: &ShortageReport) {
+        let is_at_risk = self.engine.sessions.values().any(|it| it.outage().is_some() && !it.streams.is_empty());
+        if !is_at_risk || self.relay_reports.is_refuted(shortage) {
+            return;
+        }
+        let relays = self.directory.enrolled_relays().map(|(name, _)| name).filter(|name| {
+            !shortage.is_working(name) && !self.entries.contains_relay(name) && self.health.is_dial_due(now, name)
+        });
+        for name in relays.cloned().sample(&mut self.rng, SHORTAGE_CHECK_COUNT) {
+            self.request_entry(now, &name);
         }
     }
 
@@ -198,7 +229,7 @@ impl Client {
             self.entries.request_statuses(now, link, &state.route.site, MIN_POLL_INTERVAL / 2);
         }
         // Only a network with at most one relay to spare can be short of relays unnoticed.
-        let unreachable_count = self.relay_reports.0.values().map(|it| it.unreachable_relays.len()).max();
+        let unreachable_count = self.relay_reports.answers.values().map(|it| it.unreachable_relays.len()).max();
         if !session.is_closed()
             && self.directory.enrolled_relays().nth(PATH_RELAY_COUNT + 1 + unreachable_count.unwrap_or(0)).is_none()
         {
@@ -222,9 +253,12 @@ impl Client {
         let heard =
             self.links.iter().filter(|(_, it)| it.is_welcomed() && it.get_health(now) == LinkHealth::Responsive);
         let (heard_links, heard_relays): (Vec<_>, Vec<_>) = heard.map(|(id, link)| (id, &link.peer().name)).unzip();
-        let reports = heard_links.iter().filter_map(|id| self.relay_reports.0.get(id));
-        let shortages = reports.map(|report| report.shortage.as_ref().filter(|_| report.received_at >= oldest_time));
+        let reports = heard_links.iter().filter_map(|id| self.relay_reports.answers.get(id));
         let has_spare_relay = self.directory.enrolled_relays().nth(PATH_RELAY_COUNT).is_some();
+        let shortages = reports.map(|report| {
+            let shortage = report.shortage.as_ref().filter(|_| report.received_at >= oldest_time);
+            shortage.filter(|shortage| !has_spare_relay || !self.relay_reports.is_refuted(shortage))
+        });
         let is_current = watch.answered_at >= oldest_time;
         Observations {
             end_reason,

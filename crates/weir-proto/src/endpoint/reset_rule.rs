@@ -65,6 +65,15 @@ impl ShortageReport {
     pub fn new(now: Instant, RelayShortage { working_relays, age_ms }: RelayShortage) -> Self {
         Self { working_relays, since: now - Duration::from_millis(age_ms.into()) }
     }
+
+    pub fn is_working(&self, relay: &Name) -> bool {
+        self.working_relays.contains(relay)
+    }
+
+    /// Whether an answer of `relay` at `answered_at` shows that it has been cut off from the reporter, and has not failed.
+    pub fn is_refuted_by(&self, relay: &Name, answered_at: Instant) -> bool {
+        !self.is_working(relay) && answered_at > self.since + DATING_ERROR
+    }
 }
 
 /// Returns since when fewer than three relays have worked, given the relays that this endpoint hears and their `reports`.
@@ -75,9 +84,8 @@ pub(crate) fn find_relay_shortage<'a>(
     reports: impl Iterator<Item = Option<&'a ShortageReport>>,
     has_spare_relay: bool,
 ) -> Option<Instant> {
-    let is_complete = |report: &&ShortageReport| {
-        !has_spare_relay || heard_relays.iter().all(|name| report.working_relays.contains(name))
-    };
+    let is_complete =
+        |report: &&ShortageReport| !has_spare_relay || heard_relays.iter().all(|name| report.is_working(name));
     let times: Option<Vec<_>> = reports.map(|report| Some(report.filter(is_complete)?.since)).collect();
     times?.into_iter().min()
 }

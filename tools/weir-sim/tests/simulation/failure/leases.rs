@@ -470,6 +470,29 @@ fn streams_survive_a_partition_that_leaves_an_endpoint_three_relays() -> TestRes
     Ok(())
 }
 
+/// Both ends reach every relay. The client's entries are on one side, so their reports agree.
+#[test]
+fn streams_survive_a_partition_between_the_relays() -> TestResult {
+    for (seed, relay_count) in (0..12).zip([4, 6, 8].into_iter().cycle()) {
+        let (mut simulation, _) = start_workload(create_topology(relay_count), create_access_link(), seed)?;
+        let handle = get_first_handle(&simulation);
+        let entries = [0, 1].map(|index| simulation.get_subflow_path(handle, index).unwrap()[0]);
+        let relays = simulation.topology().select_hosts(Role::Relay);
+        // On odd seeds, every other relay is alone.
+        let get_side = |relay| (!entries.contains(&relay)).then_some((seed % 2 == 1).then_some(relay));
+        for (first, second) in relays.iter().flat_map(|&first| relays.iter().map(move |&second| (first, second))) {
+            if get_side(first) != get_side(second) {
+                simulation.inject_fault(Fault::CutPair(first, second))?;
+            }
+        }
+        simulation.run_for(seconds(20))?;
+        inject_faults(&mut simulation, &relays, Fault::Recover)?;
+        simulation.run_until_closed(seconds(45))?;
+        assert!(simulation.streams().iter().all(|stream| stream.is_complete()), "seed {seed}");
+    }
+    Ok(())
+}
+
 #[test]
 fn streams_survive_a_silent_site_of_which_one_link_is_closed() -> TestResult {
     let (mut simulation, _) = start_workload(create_topology(6), create_access_link(), 1)?;
