@@ -1,6 +1,9 @@
 //! A connector's workers change threads under load, and no stream notices.
 
-use std::fs;
+use std::{
+    fs,
+    time::{Duration, SystemTime},
+};
 
 use rustix::process::Signal;
 
@@ -59,7 +62,7 @@ fn count_stream_outcomes(load: Load) -> (u64, u64) {
 #[test]
 fn overloaded_connector_refuses_streams_only_as_busy_and_after_a_wait() {
     run_scenario(ARGUMENTS, |mut scenario| {
-        let mut refused_counts = [0; 3];
+        let (mut refused_counts, started_at) = ([0; 3], SystemTime::now());
         move_workers(&mut scenario, "--open-loops 32", |loads| {
             let counts = loads.map(count_stream_outcomes);
             assert!(counts.iter().all(|it| it.0 > 0), "completed and refused streams of each client: {counts:?}");
@@ -70,6 +73,8 @@ fn overloaded_connector_refuses_streams_only_as_busy_and_after_a_wait() {
             |(index, count)| scenario.get_client(index).wait_for_events("stream_refused", count as usize);
         let refusals: Vec<_> = (1..).zip(refused_counts).flat_map(read_refusals).collect();
         assert!(refusals.iter().all(|refusal| refusal["reason"] == "busy"), "{refusals:?}");
+        let overloaded_at = started_at + Duration::from_millis(1500);
+        assert!(refusals.iter().all(|refusal| paths::parse_timestamp(refusal) >= overloaded_at), "{refusals:?}");
         let longest_wait = refusals.iter().map(|refusal| refusal["age_ms"].as_u64().unwrap()).max();
         assert!(longest_wait.is_none_or(|age_ms| age_ms >= 1500), "{longest_wait:?}");
     });
