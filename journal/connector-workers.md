@@ -5,6 +5,8 @@ one lock, and is served by the worker of its preferred subflow. All workers shar
 workers carry 3.1 to 3.2 times the transfers of one, and eight cost the slice 2 to 3% more CPU than one. **Opens scale only 1.7
 times, against a target of 3, and their peak rate is 23 to 35% below that of the socket threads.**
 
+The thread pool is now [shared with relays](bounded-rounds.md#threads), and splits a full thread in halves.
+
 ## Problem
 
 One event loop did all of a connector's transfers. Its socket threads (`stream-opens.md`) helped only with opens. A relay

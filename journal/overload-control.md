@@ -12,6 +12,8 @@ Keystrokes still miss 20 ms there.
 Each figure of the restart is one run. Each relay shared its core with a busy loop at nice -5. That leaves one thread a quarter of the core,
 but a relay's listener and worker together got 35 to 40%. The clients' generator was itself short of CPU.
 
+[Fair admission](fair-admission.md) has since replaced the order and the timeouts of those deferred streams.
+
 ## Problem
 
 Work arrived first in, first out, and the kernel's backlog hid who had given up. After a restart a relay spent its time on dials

@@ -1,0 +1,58 @@
+# Fair admission of new streams
+
+**Decision: opens wait at the connector in the order of their identity's recent usage, a worker connects eight in each round, and a
+refused client backs off.** In a surge, 200 light users lost 2 to 6 of about 200 opens, where they lost 176, and the node was normal
+again within 3 s, where it took longer than 8. **The keystroke target of 20 ms is not shown.**
+
+## Problem
+
+The [first throttle](overload-control.md#three-times-the-capacity) gave its tokens to whichever open came next. `scenarios/surge.toml`
+adds 2,000 clients with 5,000 requests a second, for 10 s, to 200 regular clients with 20. The node has an eighth of a core.
+
+## What each step gave
+
+One run each, on six vCPUs of a busy host. Each row adds to the one before, and the parts of one row were not measured apart. *After*
+is 3 to 8 s after the surge. Times are the regular clients' p99 in ms.
+
+| Slow relay | Regular opens refused | Keystroke during | Keystroke after | Request after |
+|---|---|---|---|---|
+| `de75b2e` | 176 | 782 | 161 | 6,095 |
+| Order by usage, eight opens a round, refusal from 1.5 s, client backoff | 7 | 315 | 92 | 3,965 |
+| Late replies count as overload, the rate follows closes, sessions without a circuit shed opens | 6 | 239 | 5.7 | 70 |
+
+| Slow connector | Regular opens refused | Keystroke during | Keystroke after | Request after |
+|---|---|---|---|---|
+| `de75b2e` | 177 | 926 | 356 | 7,766 |
+| The second row above | 10 | 204 | 106 | 319 |
+| The third | 2 | 184 | 8.7 | 49 |
+
+The price is in the surge's own refusals. At the slow connector they rose from 12,900 to 47,500 of 50,000, and the goodput of the whole run
+fell from 55 to 37 Mbit/s; at the slow relay it fell from 138 to 122. Before, the backlog was served for many seconds after the surge.
+
+## Wrong guesses
+
+- **A fair order and a prompt refusal are enough.** An open has priority over its reply, so a relay admitted 3,000 opens a second while it
+  delivered far fewer replies. Its rounds stayed short, so it was only marked saturated, and 8,000 streams piled up at the connector. An
+  open on a saturated path now counts as overloaded if its session has a short reply that is 0.4 s late.
+- **The backlog is at the connector.** With a slow connector most of the crowd had no circuit yet. Each client kept all its opens, and sent
+  them together when its handshake came through, for more than 13 s after the surge. Such a session now refuses its own opens after 1.5 s.
+
+## Options
+
+| Option | Why not, or why |
+|---|---|
+| Count only admitted opens, which is exact max-min fairness | Not built. By estimate a share of 0.2 opens a second is too close to a regular user's 0.1, and 15% of that user's opens would be refused |
+| Count every refused open | Not built. The heaviest identity would get nothing |
+| **Count up to 16 refused opens** | Chosen. In the unit model without backoff, an identity that offers six times as much as another gets 64% of its share |
+| Refuse at once, and let the client retry | Not built. Retries add load, and one large burst would fail |
+| Admit at the relay | It cannot tell an open from a keystroke |
+
+## Open
+
+- A busy loop that leaves an eighth of a core stops the node for tens of milliseconds at a time, so this scenario cannot show 20 ms. A whole
+  core was not measured. The overload mark needs rounds of 10 ms, which a keystroke crosses twice, so a whole core probably misses too. The
+  run header has room for a fourth mark that only the throttle would read.
+- Regular users lose opens mostly in the surge's third and fourth second, when the crowd's identities are still as light as they are.
+- An open that waits for a circuit in a session with fewer than four opens is not refused after 2 s. It waits, as in a login wave.
+- The earlier refusal has a price on a starved host. One of two runs that built 120,000 sessions in a minute had 351 opens refused as `busy`.
+- The throttle oscillates: behind the slow relay it admitted between 88 and 2,028 opens a second.
