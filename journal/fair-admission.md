@@ -1,8 +1,8 @@
 # Fair admission of new streams
 
 **Decision: opens wait at the connector in the order of their identity's recent usage, a worker connects eight in each round, and a
-refused client backs off.** In a surge, 200 light users lost 2 to 6 of about 200 opens, where they lost 176, and the node was normal
-again within 3 s, where it took longer than 8. **The keystroke target of 20 ms is not shown.**
+refused client backs off.** In a surge, 200 light users lost 2 to 23 of about 200 opens, where they lost 176, and in three of four runs the
+node was normal again within 3 s. **The keystroke target of 20 ms is not shown.**
 
 ## Problem
 
@@ -25,6 +25,9 @@ is 3 to 8 s after the surge. Times are the regular clients' p99 in ms.
 | `de75b2e` | 177 | 926 | 356 | 7,766 |
 | The second row above | 10 | 204 | 106 | 319 |
 | The third | 2 | 184 | 8.7 | 49 |
+
+A repeat at `5f792cf4`, with other changes to the links and on a busier host, was worse. The slow relay gave 23, 319, 232 and 590, so it had not
+recovered after 3 s, for a reason that was not traced. The slow connector gave 7, 198, 7.9 and 53.
 
 The price is in the surge's own refusals. At the slow connector they rose from 12,900 to 47,500 of 50,000, and the goodput of the whole run
 fell from 55 to 37 Mbit/s; at the slow relay it fell from 138 to 122. Before, the backlog was served for many seconds after the surge.
