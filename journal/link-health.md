@@ -43,6 +43,8 @@ A link's delay does not say which end causes it, and a degraded relay sees its o
   regions must not mark relays that serve their own region well. One report marks only the link, so a lying relay can spoil
   only its own links.
 
+A delay that most relays have is nobody's fault. [Stability](stability.md) has that rule.
+
 ## Saturation
 
 A relay reports itself saturated after 2 s at 90% of its CPU, memory or `bandwidth_limit`, or after 2 s in which most of its busy

@@ -32,3 +32,5 @@ its cause is not known. One of the reruns below reported 4 interruptions at one 
 **Cost.** A flood of silent connections holds up to 192 more descriptors of a relay or controller, and never more than a sixteenth of its limit.
 
 **With [leases](../leases.md).** `client_link_lost` no longer resets a stream. Four runs on four CPUs lost no stream, and the three of them whose other figures were kept had no failed open and no one-sided report. Of two runs by another model developer on five CPUs, one lost 18 streams while the machine's load was 150, and the other none, but 369 of its opens failed and 24 interruptions were reported at one end only. The reason of the 18 resets was not recorded, so the bug stays open.
+
+**With the [margin](../stability.md#the-restart-storm).** One run of `seventh` and six of `full` lost no stream and no open. One of those, on a machine with a load of over 100, reported 2 interruptions at one end only. That run had an attempted fix for one such cause, which the journal entry describes.

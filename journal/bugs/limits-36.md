@@ -13,3 +13,5 @@ Found by CI and a model developer.
 **Test.** Each of the first two also has a copy, `..._under_cpu_load`, with the same limits, which runs beside one busy thread for each CPU. They replace a copy that ran beside the other tests and accepted any result. Heavier loads can still make the rate collapse, which is the product's open part.
 
 **Cost.** None in CI, where they run on reserved CPUs beside the other tests.
+
+**With the [margin](../stability.md).** Stalls that all paths share no longer move a transfer. In the simulator, with every node stalled a third of the time, the longest pause of a transfer fell from 2.7 to 1.0 s. The rate controller still takes a stall for a queue or a loss, and the two tests were not rerun under heavier load.
