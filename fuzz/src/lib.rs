@@ -14,6 +14,7 @@ pub mod dns;
 pub mod http;
 pub mod json_api;
 pub mod link;
+pub mod ntlm;
 pub mod record;
 pub mod snapshot;
 pub mod socks;
@@ -41,6 +42,7 @@ pub const TARGETS: &[Target] = list_targets!(
     dns,
     http,
     link,
+    ntlm,
     record,
     snapshot,
     socks,

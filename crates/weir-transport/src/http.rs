@@ -90,15 +90,49 @@ impl<StartLine> Head<StartLine> {
         self.headers.iter().filter(|(key, _)| key.eq_ignore_ascii_case(name)).map(|(_, value)| value.as_str()).collect()
     }
 
+    /// Reads the rest of a response whose connection stays open.
+    pub async fn skip_body(self, stream: &mut (impl AsyncRead + Unpin)) -> io::Result<()> {
+        let is_chunked = !self.get_headers("transfer-encoding").is_empty();
+        let size = self.get_headers("content-length").first().and_then(|text| text.trim().parse().ok()).unwrap_or(0);
+        let mut body = self.into_remainder();
+        while if is_chunked { !is_chunked_body_complete(&body) } else { body.len() < size } {
+            read_more(stream, &mut body, MAX_RESPONSE_SIZE).await?;
+        }
+        Ok(())
+    }
+
     /// Returns the bytes that were read after the head.
     pub fn into_remainder(mut self) -> Vec<u8> {
         self.received.split_off(self.length)
     }
 }
 
+fn is_chunked_body_complete(mut body: &[u8]) -> bool {
+    while let Ok(Status::Complete((offset, size))) = httparse::parse_chunk_size(body) {
+        if size == 0 {
+            return body.ends_with(b"\r\n\r\n");
+        }
+        let data_size = usize::try_from(size).unwrap_or(usize::MAX).saturating_add("\r\n".len());
+        body = body[offset..].get(data_size..).unwrap_or_default();
+    }
+    false
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn body_is_skipped_to_its_end() {
+        let chunks = "9\r\n\r\n0\r\n\r\nab\r\n0\r\nTrailer: a\r\n\r\n";
+        for (header, body) in [("Content-Length: 3", "abc"), ("Transfer-Encoding: chunked", chunks), ("A: a", "")] {
+            let head = format!("HTTP/1.1 407 No\r\n{header}\r\n\r\n");
+            for size in 0..=body.len() {
+                let response = read_response(&mut head.as_bytes()).await.unwrap();
+                assert_eq!(response.skip_body(&mut &body.as_bytes()[..size]).await.is_ok(), size == body.len());
+            }
+        }
+    }
 
     #[tokio::test]
     async fn response_may_be_as_irregular_as_browsers_allow() {

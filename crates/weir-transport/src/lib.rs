@@ -18,6 +18,8 @@ pub mod socket_table;
 mod tls;
 mod websocket;
 
+#[doc(hidden)]
+pub use dialer::ntlm::create_authenticate_message;
 pub use dialer::{
     Address, Answer, ConfigError, DialError, Dialer, DialerConfig, FIRST_LOGIN_RETRY_DELAY, Interception,
     LOGIN_RETRY_INTERVAL, Mode, ModeSetting, PROXY_LOGIN_FILE, PROXY_VARIABLES, PathCheck, ProxyException, Resolver,

@@ -164,6 +164,11 @@ impl Session {
 
     fn send_datagram(&self, flows: &mut FlowTable, key @ FlowKey { local, remote }: FlowKey, data: &[u8]) {
         let create_route = || {
+            // WebRTC binds its sockets to the address of another link. Only a local address can be bound.
+            if self.pool.find_side(local.ip()).is_none() && std::net::UdpSocket::bind((local.ip(), 0)).is_err() {
+                self.metrics.record_drop("foreign_source");
+                return None;
+            }
             // A flow must not keep the device after its session.
             let device = self.device.downgrade();
             let handle_event = move |event: FlowEvent<'_>| {

@@ -63,13 +63,12 @@ impl<F: FnMut(&[u8])> Splicer<F> {
         let is_application = self.pool.find_side(source.ip()) == Some(Side::Application);
         let header = match &packet.payload {
             Payload::Tcp(header) => header,
-            Payload::Udp if is_application => {
+            Payload::Udp => {
                 return Some(Event::Datagram(
                     FlowKey { local: source, remote },
                     &bytes[bytes.len() - packet.data_size..],
                 ));
             }
-            Payload::Udp => return Some(Event::Dropped("foreign_source")),
         };
         let Some(peer) = self.pool.mirror_address(source) else {
             if !header.rst {

@@ -192,10 +192,12 @@ impl Diagnosis {
     pub(crate) fn from_dial_error(error: &DialError) -> Self {
         let (code, message) = match error {
             DialError::ProxyAuthentication { proxy, schemes, has_credentials } => {
-                let has_basic = schemes.iter().any(|scheme| scheme.eq_ignore_ascii_case("basic"));
-                let advice = match (has_basic, has_credentials) {
+                let has_scheme = |name: &str| schemes.iter().any(|scheme| scheme.eq_ignore_ascii_case(name));
+                let advice = match (["Basic", "NTLM", "Negotiate"].into_iter().any(has_scheme), has_credentials) {
                     (false, _) => {
-                        "Weir supports only Basic, so run a local authenticating proxy and set HTTPS_PROXY to it".into()
+                        "Weir supports only Basic, NTLM and Negotiate, so run a local authenticating proxy and set \
+                         HTTPS_PROXY to it"
+                            .into()
                     }
                     (true, true) => format!(
                         "it rejected the configured one, so correct USER:PASSWORD in the proxy's URL and restart the \
@@ -204,6 +206,12 @@ impl Diagnosis {
                         humantime::format_duration(FIRST_LOGIN_RETRY_DELAY),
                         humantime::format_duration(LOGIN_RETRY_INTERVAL),
                     ),
+                    (true, false) if has_scheme("Negotiate") => {
+                        format!("run `kinit`, or set HTTPS_PROXY=http://DOMAIN%5CUSER:PASSWORD@{proxy}")
+                    }
+                    (true, false) if has_scheme("NTLM") => {
+                        format!("set HTTPS_PROXY=http://DOMAIN%5CUSER:PASSWORD@{proxy}")
+                    }
                     (true, false) => format!("set HTTPS_PROXY=http://USER:PASSWORD@{proxy}"),
                 };
                 let schemes = if schemes.is_empty() { "no scheme named".into() } else { schemes.join(", ") };

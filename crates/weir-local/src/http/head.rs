@@ -14,6 +14,7 @@ const MAX_HEAD_SIZE: usize = 408 << 10;
 pub const HEAD_READ_SIZE: usize = 4 << 10;
 /// Only the proxy's own refusals have it.
 pub const REASON_HEADER: &str = "Weir-Reason";
+const STATUS_END: usize = "HTTP/1.1 200".len();
 const CONTENT_LENGTH: &str = "content-length";
 const TRANSFER_ENCODING: &str = "transfer-encoding";
 /// `Transfer-Encoding` is not among them, because a body keeps its framing.
@@ -201,7 +202,12 @@ impl RequestHead {
         let mut request = httparse::Request::new(&mut slots);
         let Some(size) = check_head_size(request.parse(data)?, data)? else { return Ok(None) };
         let method: Method = request.method.unwrap_or_default().parse().or(Err(HeadError::Invalid("method")))?;
-        let (uri, path_and_query) = parse_target(request.path.unwrap_or_default())?;
+        let target = request.path.unwrap_or_default();
+        let (uri, mut path_and_query) = parse_target(target)?;
+        // RFC 9112, section 3.2.4.
+        if method == Method::OPTIONS && path_and_query == "/" && !target.ends_with('/') {
+            path_and_query = "*".into();
+        }
         let (minor_version, headers) = (request.version.unwrap_or_default(), Headers::from_parsed(request.headers));
         let body = headers.parse_framing()?.unwrap_or(BodyFraming::COMPLETE);
         let final_coding = headers.list_elements(TRANSFER_ENCODING).last();
@@ -267,6 +273,10 @@ impl ResponseHead {
     /// Returns the head at the start of `data`, without the headers that are not forwarded, and its size. It accepts
     /// the irregular heads that browsers accept.
     pub fn parse(data: &[u8]) -> Result<Option<(Self, usize)>, HeadError> {
+        // IIS writes `HTTP/1.1 401.2`. The rest of its status becomes a part of the reason.
+        if data.get(STATUS_END) == Some(&b'.') {
+            return Self::parse(&[&data[..STATUS_END], b" ", &data[STATUS_END + 1..]].concat());
+        }
         let mut slots = create_header_slots(data);
         let mut response = httparse::Response::new(&mut slots);
         let status = ParserConfig::default()
@@ -282,6 +292,10 @@ impl ResponseHead {
         let has_keep_alive = headers.has_connection_option("keep-alive");
         headers.remove_hop_by_hop_headers(status == StatusCode::SWITCHING_PROTOCOLS);
         headers.remove_header(REASON_HEADER);
+        // Each stream serves one application's connection, which NTLM and Negotiate need (RFC 4559, section 6).
+        if status == StatusCode::UNAUTHORIZED && headers.list_values("proxy-support").next().is_none() {
+            headers.add_header("Proxy-Support", "Session-Based-Authentication");
+        }
         Ok(Some((
             Self { status, reason: response.reason.unwrap_or_default().into(), headers, is_persistent, has_keep_alive },
             size,
@@ -383,6 +397,23 @@ mod tests {
         assert!(
             rewrite_head(&format!("http://app{target}"), "A: a").starts_with(&format!("GET {target} HTTP/1.1\r\n"))
         );
+    }
+
+    #[test]
+    fn options_without_a_path_addresses_the_server() {
+        for (uri, expected) in [("http://app", "OPTIONS * "), ("http://app/", "OPTIONS / ")] {
+            let (request, _) =
+                RequestHead::parse(format!("OPTIONS {uri} HTTP/1.1\r\n\r\n").as_bytes()).unwrap().unwrap();
+            assert!(request.encode().starts_with(expected.as_bytes()), "{uri}");
+        }
+    }
+
+    #[test]
+    fn windows_login_is_announced_even_with_a_substatus() {
+        let data = b"HTTP/1.1 401.2 Denied\r\nWWW-Authenticate: NTLM\r\n\r\n";
+        let (response, size) = ResponseHead::parse(data).unwrap().unwrap();
+        assert_eq!((response.status.as_u16(), size), (401, data.len()));
+        assert_eq!(response.headers.get_text("proxy-support"), Some("Session-Based-Authentication"));
     }
 
     #[test]

@@ -24,7 +24,7 @@ pub enum DialError {
     ProxyUnreachable { proxy: String, reason: String },
     /// `schemes` are those of the 407 response. `has_credentials` tells rejected credentials from missing ones.
     #[error("the proxy {proxy} requires authentication ({}) and {}", schemes.join(", "),
-        if *has_credentials { "rejected the Basic credentials" } else { "no credentials are configured" })]
+        if *has_credentials { "rejected the credentials" } else { "no credentials are configured" })]
     ProxyAuthentication { proxy: String, schemes: Vec<String>, has_credentials: bool },
     #[error("the proxy {proxy} answered CONNECT {address} with status {status}")]
     ProxyRefused { proxy: String, address: String, status: u16 },

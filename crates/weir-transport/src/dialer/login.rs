@@ -13,6 +13,7 @@ use std::{
 };
 
 use aws_lc_rs::pbkdf2;
+use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::{Deserialize, Serialize};
 
 /// The file in the state directory. Deleting it permits a login at once.
@@ -118,10 +119,10 @@ impl LoginRecord {
     }
 }
 
-/// It has no `Debug`, so that `authorization` cannot reach a log.
+/// It has no `Debug`, so that `credentials` cannot reach a log.
 pub struct Login {
-    /// The Base64 of `USER:PASSWORD`.
-    pub authorization: String,
+    /// `USER:PASSWORD`.
+    pub credentials: Vec<u8>,
     proxy: String,
     file: OnceLock<(PathBuf, LoginKey)>,
     /// The latest record, which applies if the file cannot be used.
@@ -129,14 +130,15 @@ pub struct Login {
 }
 
 impl Login {
-    pub fn new(proxy: String, authorization: String) -> Self {
-        Self { authorization, proxy, file: OnceLock::new(), record: Mutex::default() }
+    pub fn new(proxy: String, credentials: Vec<u8>) -> Self {
+        Self { credentials, proxy, file: OnceLock::new(), record: Mutex::default() }
     }
 
     pub fn set_state_directory(&self, state_directory: &Path) {
         self.file.get_or_init(|| {
-            let (mut key, salt, secret) = (LoginKey::default(), self.proxy.as_bytes(), self.authorization.as_bytes());
-            pbkdf2::derive(pbkdf2::PBKDF2_HMAC_SHA256, KEY_ITERATION_COUNT, salt, secret, &mut key);
+            let (mut key, salt, secret) =
+                (LoginKey::default(), self.proxy.as_bytes(), BASE64_STANDARD.encode(&self.credentials));
+            pbkdf2::derive(pbkdf2::PBKDF2_HMAC_SHA256, KEY_ITERATION_COUNT, salt, secret.as_bytes(), &mut key);
             (state_directory.join(PROXY_LOGIN_FILE), key)
         });
     }

@@ -2,8 +2,10 @@
 
 mod config;
 mod error;
+mod kerberos;
 mod login;
 mod nat64;
+pub mod ntlm;
 mod path_check;
 mod portal;
 mod proxy;
@@ -12,6 +14,7 @@ mod resolver;
 mod route;
 #[cfg(test)]
 mod tests;
+mod tunnel_request;
 
 use std::{
     fmt,

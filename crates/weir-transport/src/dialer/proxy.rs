@@ -1,31 +1,43 @@
-//! The HTTP proxy: its URL, its exceptions and the CONNECT exchange.
+//! The HTTP proxy: its URL, its exceptions, and the choice among its methods of authentication.
 
-use std::{net::IpAddr, sync::Arc, time::Duration};
+use std::{
+    net::IpAddr,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
 
-use base64::prelude::{BASE64_STANDARD, Engine};
 use ipnet::IpNet;
 use percent_encoding::percent_decode_str;
 use tokio::{
-    io::AsyncWriteExt,
     net::TcpStream,
+    task::spawn_blocking,
     time::{Instant, timeout},
 };
 use url::{Host, Url};
 
 use super::{
-    ConfigError, DialError, Interception,
+    ConfigError, DialError, kerberos,
     login::{Login, LoginResult},
     resolver::Address,
+    tunnel_request::{Method, TunnelRequest},
 };
-use crate::http;
 
 /// How long the reply to a password is awaited in the background. A proxy whose login backend is slow rejects late.
 const LOGIN_REPLY_TIMEOUT: Duration = Duration::from_secs(60);
+
+const BASIC: &str = "Basic";
+const NTLM: &str = "NTLM";
+const NEGOTIATE: &str = "Negotiate";
+/// A request that learns the schemes, one with a ticket, and one with the password.
+const MAX_METHOD_COUNT: usize = 3;
 
 pub struct Proxy {
     pub address: Address,
     pub login: Option<Login>,
     pub exceptions: Vec<ProxyException>,
+    /// Those of its last challenge.
+    schemes: Mutex<Vec<String>>,
+    kerberos_lock: Arc<tokio::sync::Mutex<()>>,
 }
 
 /// An entry of `no_proxy`.
@@ -47,10 +59,12 @@ impl Proxy {
         let host = url.host().filter(|_| url.scheme() == "http" && !has_suffix).ok_or(ConfigError::InvalidProxy)?;
         let credentials = format!("{}:{}", url.username(), url.password().unwrap_or_default());
         let address = Address { host: host.to_owned(), port: url.port().unwrap_or(80) };
-        let authorization = BASE64_STANDARD.encode(percent_decode_str(&credentials).collect::<Vec<_>>());
         Ok(Self {
-            login: (credentials != ":").then(|| Login::new(address.to_string(), authorization)),
+            login: (credentials != ":")
+                .then(|| Login::new(address.to_string(), percent_decode_str(&credentials).collect())),
             address,
+            schemes: Mutex::default(),
+            kerberos_lock: Arc::default(),
             exceptions: no_proxy.iter().filter_map(|entry| ProxyException::parse(entry.trim())).collect(),
         })
     }
@@ -63,28 +77,93 @@ impl Proxy {
         DialError::ProxyUnreachable { proxy: self.address.to_string(), reason: reason.to_string() }
     }
 
-    /// Turns `stream`, which is connected to the proxy, into a connection to `target`. Also returns the reply time.
-    pub async fn open_connection(
+    /// Turns `stream`, which is connected to the proxy, into a connection to `target`. Also returns the reply time. A
+    /// proxy may close the connection after a refusal, so each further method gets one from `reconnect`.
+    pub async fn open_connection<F: Future<Output = Result<TcpStream, DialError>>>(
         self: &Arc<Self>,
         mut stream: TcpStream,
         target: &Address,
         reply_timeout: Duration,
+        reconnect: impl Fn() -> F,
+    ) -> Result<(TcpStream, Duration), DialError> {
+        let (mut may_use_kerberos, mut remaining_count) = (true, MAX_METHOD_COUNT);
+        loop {
+            let schemes = self.schemes.lock().expect("no code panics while it holds the schemes").clone();
+            let token = self.create_token(&schemes, may_use_kerberos, reply_timeout).await;
+            let (has_token, scheme) = (token.is_some(), self.select_password_scheme(&schemes));
+            let error = match self.try_method(stream, target, reply_timeout, token, scheme).await {
+                Ok(connection) => return Ok(connection),
+                Err(error) => error,
+            };
+            let DialError::ProxyAuthentication { schemes: offered, .. } = &error else { return Err(error) };
+            self.schemes.lock().expect("no code panics while it holds the schemes").clone_from(offered);
+            may_use_kerberos &= !has_scheme(&schemes, NEGOTIATE);
+            // A password that one scheme has rejected is not sent by another, which would count against its account twice.
+            let is_password_untried = has_token || scheme.is_none_or(|scheme| !is_rejection(scheme, offered));
+            let has_method = (may_use_kerberos && has_scheme(offered, NEGOTIATE))
+                || (is_password_untried && self.select_password_scheme(offered).is_some());
+            remaining_count -= 1;
+            if !has_method || remaining_count == 0 {
+                return Err(error);
+            }
+            stream = reconnect().await?;
+        }
+    }
+
+    async fn create_token(&self, schemes: &[String], may_use_kerberos: bool, kdc_timeout: Duration) -> Option<Vec<u8>> {
+        let host = (may_use_kerberos && has_scheme(schemes, NEGOTIATE)).then(|| self.address.host.to_string())?;
+        // A KDC that does not answer must not collect a thread from each dial.
+        let create = async {
+            let permit = self.kerberos_lock.clone().lock_owned().await;
+            spawn_blocking(move || (kerberos::create_token(&host), permit).0).await.ok()
+        };
+        let result = timeout(kdc_timeout / 2, create).await.ok()??;
+        result.inspect_err(|error| tracing::debug!(event = "kerberos_failed", error)).ok()
+    }
+
+    /// Before the proxy has named its `schemes`, Basic saves a round trip. It would expose a domain's password, though.
+    fn select_password_scheme(&self, schemes: &[String]) -> Option<&'static str> {
+        let account = self.login.as_ref()?.credentials.split(|&byte| byte == b':').next()?;
+        let is_domain_account = account.contains(&b'\\');
+        let order = if is_domain_account { [NTLM, BASIC, NEGOTIATE] } else { [BASIC, NTLM, NEGOTIATE] };
+        order
+            .into_iter()
+            .find(|scheme| has_scheme(schemes, scheme))
+            .or((schemes.is_empty() && !is_domain_account).then_some(BASIC))
+    }
+
+    /// Sends `token`, or else the password by `scheme` if that is permitted now.
+    async fn try_method(
+        self: &Arc<Self>,
+        mut stream: TcpStream,
+        target: &Address,
+        reply_timeout: Duration,
+        token: Option<Vec<u8>>,
+        scheme: Option<&'static str>,
     ) -> Result<(TcpStream, Duration), DialError> {
         let permit = match &self.login {
-            Some(login) => login.acquire_permit().await,
-            None => None,
+            Some(login) if token.is_none() && scheme.is_some() => login.acquire_permit().await,
+            _ => None,
         };
         let timeout_error = DialError::TimedOut { address: target.to_string() };
         let (proxy, target, late_error) = (self.clone(), target.clone(), timeout_error.clone());
         let exchange = async move {
-            let (login, start) = (proxy.login.as_ref().zip(permit), Instant::now());
-            let request = proxy.request_tunnel(&mut stream, &target, login.map(|(login, _)| login));
-            let result = timeout(reply_timeout.max(LOGIN_REPLY_TIMEOUT), request).await;
+            let (login, start) = (proxy.login.as_ref().zip(permit).zip(scheme), Instant::now());
+            let method = match login {
+                Some(((login, _), BASIC)) => Method::Basic(login),
+                Some(((login, _), scheme)) => Method::Ntlm(scheme, login),
+                None => token.map_or(Method::Anonymous, Method::Kerberos),
+            };
+            let request =
+                TunnelRequest { proxy: &proxy.address, target: &target, has_credentials: proxy.login.is_some() };
+            let result = timeout(reply_timeout.max(LOGIN_REPLY_TIMEOUT), request.send(&mut stream, &method)).await;
             let (result, reply_time) = (result.unwrap_or(Err(late_error)), start.elapsed());
-            if let Some((login, permit)) = login {
-                let login_result = match result {
+            if let Some(((login, permit), scheme)) = login {
+                let login_result = match &result {
                     Ok(()) => LoginResult::Accepted,
-                    Err(DialError::ProxyAuthentication { .. }) => LoginResult::Rejected,
+                    Err(DialError::ProxyAuthentication { schemes, .. }) if is_rejection(scheme, schemes) => {
+                        LoginResult::Rejected
+                    }
                     Err(_) => LoginResult::Unknown,
                 };
                 login.record_result(permit, login_result).await;
@@ -102,38 +181,15 @@ impl Proxy {
         };
         timeout(reply_timeout, reply).await.unwrap_or(Err(timeout_error))
     }
+}
 
-    async fn request_tunnel(
-        &self,
-        stream: &mut TcpStream,
-        target: &Address,
-        login: Option<&Login>,
-    ) -> Result<(), DialError> {
-        let mut request = format!("CONNECT {target} HTTP/1.1\r\nHost: {target}\r\n");
-        if let Some(login) = login {
-            request += &format!("Proxy-Authorization: Basic {}\r\n", login.authorization);
-        }
-        request += "\r\n";
-        stream.write_all(request.as_bytes()).await.map_err(|error| self.build_unreachable_error(error))?;
-        let response = http::read_response(stream).await.map_err(|error| self.build_unreachable_error(error))?;
-        let (proxy, address) = (self.address.to_string(), target.to_string());
-        let challenge_header = match response.start_line {
-            // The dialer speaks first in every mode, so bytes after the head are the body of a web page.
-            200..300 => {
-                let error = DialError::Intercepted { address, evidence: Interception::PlainHttp };
-                return if response.into_remainder().is_empty() { Ok(()) } else { Err(error) };
-            }
-            407 => "proxy-authenticate",
-            // Older releases of Tinyproxy answer a wrong password with this status.
-            401 if login.is_some() => "www-authenticate",
-            status => return Err(DialError::ProxyRefused { proxy, address, status }),
-        };
-        Err(DialError::ProxyAuthentication {
-            proxy,
-            schemes: response.get_headers(challenge_header).into_iter().flat_map(parse_schemes).collect(),
-            has_credentials: self.login.is_some(),
-        })
-    }
+fn has_scheme(schemes: &[String], name: &str) -> bool {
+    schemes.iter().any(|scheme| scheme.eq_ignore_ascii_case(name))
+}
+
+/// Whether a challenge with `offered` schemes means that the password was checked. A proxy without Basic ignores it.
+fn is_rejection(scheme: &str, offered: &[String]) -> bool {
+    scheme != BASIC || has_scheme(offered, BASIC) || ![NTLM, NEGOTIATE].iter().any(|name| has_scheme(offered, name))
 }
 
 impl ProxyException {
@@ -168,16 +224,4 @@ impl ProxyException {
             (Self::Domain(..), _) => false,
         }
     }
-}
-
-/// Returns the scheme names of a list of challenges (RFC 9110, section 11.3), whose parameters also use commas.
-fn parse_schemes(challenges: &str) -> Vec<String> {
-    let unescaped = challenges.replace("\\\\", "").replace("\\\"", "");
-    let unquoted: String = unescaped.split('"').step_by(2).collect();
-    let parse_scheme = |element: &str| {
-        let mut words = element.split_whitespace();
-        let word = words.next().filter(|word| word.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'-'))?;
-        words.next().is_none_or(|next| !next.starts_with('=')).then(|| word.to_owned())
-    };
-    unquoted.split(',').filter_map(parse_scheme).collect()
 }

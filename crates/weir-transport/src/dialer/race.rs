@@ -6,7 +6,10 @@
 
 use std::{collections::VecDeque, io, net::SocketAddr, time::Duration};
 
-use futures_util::stream::{FuturesUnordered, StreamExt};
+use futures_util::{
+    TryFutureExt,
+    stream::{FuturesUnordered, StreamExt},
+};
 use socket2::SockRef;
 use tokio::{
     net::{TcpSocket, TcpStream},
@@ -265,12 +268,15 @@ where
 async fn connect_hop(dialer: &Dialer, route: &Route) -> Result<(TcpStream, Duration), DialError> {
     let (proxy, target) = (dialer.proxy.as_ref().filter(|_| route.hop.uses_proxy), &route.hop.target);
     let start = Instant::now();
-    let stream = connect_endpoint(dialer, route).await.map_err(|error| match proxy {
-        Some(proxy) => proxy.build_unreachable_error(error),
-        None => DialError::from_connect_error(target.to_string(), &error),
-    })?;
+    let connect = || {
+        connect_endpoint(dialer, route).map_err(move |error| match proxy {
+            Some(proxy) => proxy.build_unreachable_error(error),
+            None => DialError::from_connect_error(target.to_string(), &error),
+        })
+    };
+    let stream = connect().await?;
     match proxy {
-        Some(proxy) => proxy.open_connection(stream, target, dialer.step_timeout).await,
+        Some(proxy) => proxy.open_connection(stream, target, dialer.step_timeout, connect).await,
         None => {
             // The kernel has no sample if it has repeated the SYN.
             let kernel_rtt = platform::get_kernel_rtt(SockRef::from(&stream)).ok().filter(|rtt| !rtt.is_zero());

@@ -116,7 +116,8 @@ fn proxies_and_portals() {
     let cases = [
         (vec![format_challenge("Basic realm=\"ship\"")], "", "proxy_authentication", "(Basic); set HTTPS_PROXY="),
         (vec![format_challenge("Basic")], "user:wrong@", "proxy_authentication", "rejected"),
-        (vec![format_challenge("NTLM")], "", "proxy_authentication", "(NTLM); Weir supports only Basic"),
+        (vec![format_challenge("NTLM")], "", "proxy_authentication", "(NTLM); set HTTPS_PROXY=http://DOMAIN%5C"),
+        (vec![format_challenge("Digest")], "", "proxy_authentication", "(Digest); Weir supports only Basic"),
         (vec!["HTTP/1.1 403 No\r\n\r\n".into()], "", "proxy_refused", "status 403"),
         (vec![redirect.into()], "", "captive_portal", "log in"),
         (vec!["HTTP/1.1 200 OK\r\n\r\n".into(), redirect.into()], "", "captive_portal", "log in"),

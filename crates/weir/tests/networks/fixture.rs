@@ -4,6 +4,7 @@ use std::{
     fs::{self, File},
     io::{self, BufRead, BufReader, Read, Write},
     net::{Ipv4Addr, TcpListener, TcpStream},
+    os::unix::process::CommandExt,
     path::{Path, PathBuf},
     process::{Command, Stdio},
     thread,
@@ -16,6 +17,9 @@ use crate::support::{deployment::*, *};
 
 pub const ECHO_PORT: u16 = 7;
 pub const HTTP_PORT: u16 = 80;
+pub const DOMAIN_PASSWORD: &str = "Lab-password-1";
+/// `scripts/install-test-tools` unpacks the packages here whose installation would change the machine.
+const UNPACKED_DIRECTORY: &str = "/var/cache/weir-test-programs/usr";
 /// The one-way delay of a geostationary link.
 pub const SATELLITE_DELAY: Duration = Duration::from_millis(350);
 
@@ -131,6 +135,43 @@ fn answer_request(mut stream: &TcpStream, directory: &Path) -> io::Result<()> {
 /// Hides `directory` from a host's programs, so that they leave no state in the machine's own.
 pub fn mount_empty_directory(host: &Host, directory: &str) {
     read_output(host.command("mount").args(["-t", "tmpfs", "-o", "mode=1777", "tmpfs", directory]));
+}
+
+/// Adds the unpacked programs to a host's `/usr`, and gives it its own `/run` and, in `directory`, list of users.
+pub fn mount_unpacked_programs(host: &Host, directory: &Path) {
+    assert!(Path::new(UNPACKED_DIRECTORY).exists(), "{UNPACKED_DIRECTORY} is missing; run scripts/install-test-tools");
+    let options = format!("lowerdir={UNPACKED_DIRECTORY}:/usr");
+    read_output(host.command("mount").args(["-t", "overlay", "-o", &options, "overlay", "/usr"]));
+    mount_empty_directory(host, "/run");
+    let path = directory.join("passwd");
+    fs::write(&path, fs::read_to_string("/etc/passwd").unwrap() + "systemd-resolve:x:61053:61053::/:/bin/false\n")
+        .unwrap();
+    read_output(host.command("mount").arg("--bind").arg(path).arg("/etc/passwd"));
+}
+
+/// Creates the Active Directory domain `CORP.EXAMPLE` with the file `/run/smb.conf`, runs `script`, and starts its
+/// controller `dc` on `address`. The host needs the unpacked programs.
+pub fn start_domain_controller(host: &Host, address: &str, script: &str) -> Process {
+    for directory in ["/var/lib/samba", "/var/cache/samba", "/var/log"] {
+        mount_empty_directory(host, directory);
+    }
+    let script = format!(
+        "mkdir /var/log/samba /run/samba; touch /run/smb.conf
+         samba-tool domain provision -s /run/smb.conf --realm CORP.EXAMPLE --domain CORP --host-name dc --server-role dc \
+           --adminpass {DOMAIN_PASSWORD} --host-ip 192.0.2.1 --option 'interfaces = {address}/8' \
+           --option 'bind interfaces only = yes' --option 'vfs objects = dfs_samba4 acl_xattr xattr_tdb' \
+           --option 'xattr_tdb:file = /run/xattr.tdb' --option 'server services = -nbt'
+         {script}"
+    );
+    read_output(host.command("sh").args(["-ec", &script]));
+    let mut samba = host.command("samba");
+    // It signals its whole process group when it ends.
+    samba.args(["--foreground", "--no-process-group", "-M", "single", "-s", "/run/smb.conf"]).process_group(0);
+    let process = start_server(host, samba.stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::null()), 445);
+    wait_until("the domain's DNS and KDC listen", || {
+        read_output(host.command("ss").args(["-Hlun4", "sport = :53 or sport = :88"])).lines().count() >= 2
+    });
+    process
 }
 
 /// Starts a server and waits until it listens on `port`. It makes no connection, since a server may accept only one.

@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use weir_lab::{AddressFamilies, Firewall};
+use weir_lab::{AddressFamilies, Firewall, Host};
 
 use crate::{
     fixture::*,
@@ -28,7 +28,9 @@ const INTERCEPTION_SETTINGS: &str = "
     sslproxy_cert_error allow all
     http_upgrade_request_protocols websocket allow all";
 
-/// It requires Basic authentication and allows only port 443.
+const BASIC_SETTINGS: &str = "auth_param basic program /usr/lib/squid/basic_ncsa_auth DIRECTORY/users";
+
+/// It requires authentication and allows only port 443.
 struct Squid {
     address: SocketAddr,
     directory: PathBuf,
@@ -38,8 +40,12 @@ struct Squid {
 impl Squid {
     fn start(deployment: &Deployment, settings: &str) -> Self {
         let host = deployment.lab.add_host_with_families("proxy", AddressFamilies::Both).unwrap();
-        deployment.publish_names(&host);
-        mount_empty_directory(&host, "/dev/shm");
+        Self::start_on_host(deployment, &host, &format!("{settings}\n{BASIC_SETTINGS}"))
+    }
+
+    fn start_on_host(deployment: &Deployment, host: &Host, settings: &str) -> Self {
+        deployment.publish_names(host);
+        mount_empty_directory(host, "/dev/shm");
         let directory = deployment.directory().join("squid");
         fs::create_dir(&directory).unwrap();
         let run_openssl =
@@ -49,7 +55,6 @@ impl Squid {
         fs::write(directory.join("users"), format!("ada:{password_hash}")).unwrap();
         let config = format!(
             "{settings}
-             auth_param basic program /usr/lib/squid/basic_ncsa_auth DIRECTORY/users
              acl users proxy_auth REQUIRED
              acl https port 443
              http_access allow users https
@@ -69,7 +74,7 @@ impl Squid {
             fs::set_permissions(path, Permissions::from_mode(0o777)).unwrap();
         }
         let mut command = host.command("/usr/sbin/squid");
-        let process = start_server(&host, command.args(["-N", "-f"]).arg(directory.join("squid.conf")), PORT);
+        let process = start_server(host, command.args(["-N", "-f"]).arg(directory.join("squid.conf")), PORT);
         Self { address: (host.get_address(), PORT).into(), directory, _process: process }
     }
 
@@ -146,8 +151,65 @@ fn rejected_password_is_explained() {
     deployment.enroll_node(&client);
     squid.confine_node(&mut client, "incorrect");
     let error = read_error(&mut client.create_command(&["enroll", &deployment.invite_node(&client)]));
-    assert!(error.contains("rejected the Basic credentials"), "{error}");
+    assert!(error.contains("rejected the credentials"), "{error}");
     assert_eq!(client.read_json(&["doctor"])["code"], "proxy_authentication");
+}
+
+/// The proxy's host is also the controller of a Samba domain, and has no Basic login.
+#[test]
+fn domain_user_logs_in_by_ntlm_and_kerberos() {
+    require_lab!();
+    let deployment = start_deployment(3);
+    let host = deployment.lab.add_host_with_families("proxy", AddressFamilies::Both).unwrap();
+    mount_unpacked_programs(&host, deployment.directory());
+    let script = format!(
+        "samba-tool user create -s /run/smb.conf ada {DOMAIN_PASSWORD}
+         samba-tool spn add -s /run/smb.conf HTTP/proxy.corp.example 'dc$'
+         samba-tool domain exportkeytab -s /run/smb.conf /run/keytab --principal HTTP/proxy.corp.example
+         chown proxy /run/keytab; install -d -m 750 -g proxy /var/lib/samba/winbindd_privileged"
+    );
+    let _samba = start_domain_controller(&host, &host.get_address().to_string(), &script);
+    let settings = "http_port 3128
+        auth_param negotiate program /usr/lib/squid/negotiate_kerberos_auth -k /run/keytab -s GSS_C_NO_NAME -t none
+        auth_param ntlm program /usr/bin/ntlm_auth --configfile=/run/smb.conf --helper-protocol=squid-2.5-ntlmssp";
+    let squid = Squid::start_on_host(&deployment, &host, settings);
+    // Squid's Kerberos helper looks up the name of its own host.
+    read_output(host.command("sh").args(["-c", "echo 127.0.0.1 $(uname -n) >> /etc/hosts"]));
+    let mut client = deployment.create_client("laptop", AddressFamilies::Ipv4);
+    deployment.enroll_node(&client);
+    mount_unpacked_programs(&client.host, client.directory());
+    client.host.set_firewall(Firewall::Open).unwrap();
+    client.host.set_hosts_entries(&[("proxy.corp.example", host.get_address())]).unwrap();
+    let krb5_conf = "[libdefaults]\nrdns = false\n[realms]\nCORP.EXAMPLE = {\nkdc = proxy.corp.example\n}\n";
+    fs::write(client.directory().join("krb5.conf"), krb5_conf).unwrap();
+    let use_proxy = |client: &mut HostedNode, credentials: &str| {
+        let url = format!("http://{credentials}proxy.corp.example:{PORT}");
+        let variables = [("HTTPS_PROXY", url.as_str()), ("KRB5_CONFIG", "krb5.conf"), ("KRB5CCNAME", "FILE:tickets")];
+        client.environment = variables.map(|(name, value)| (name.into(), value.into())).into();
+    };
+    wait_until("the domain checks passwords", || host.command("wbinfo").arg("-p").output().unwrap().status.success());
+
+    for (credentials, advice) in [("", "run `kinit`"), ("CORP%5Cada:incorrect@", "rejected")] {
+        use_proxy(&mut client, credentials);
+        let diagnosis = client.read_json(&["doctor"]);
+        assert!(diagnosis["message"].as_str().unwrap().contains(advice), "{diagnosis}");
+    }
+    let user = read_output(host.command("samba-tool").args(["user", "show", "-s", "/run/smb.conf", "ada"]));
+    assert!(["badPwdCount: 0\n", "badPwdCount: 1\n"].iter().any(|line| user.contains(line)), "{user}");
+    for account in ["CORP%5Cada", "ada", "ada%40corp.example"] {
+        use_proxy(&mut client, &format!("{account}:{DOMAIN_PASSWORD}@"));
+        client.start();
+        open_echo_stream(&client);
+    }
+
+    use_proxy(&mut client, "");
+    read_output(
+        client.create_host_command("sh").args(["-c", &format!("echo {DOMAIN_PASSWORD} | kinit ada@CORP.EXAMPLE")]),
+    );
+    client.start();
+    assert_download(&deployment, &client, 1 << 20);
+    client.start();
+    squid.wait_for_log_entry("ada@CORP.EXAMPLE");
 }
 
 /// Squid counts only payload as activity, so TCP keepalives would not pass this.

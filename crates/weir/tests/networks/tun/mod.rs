@@ -2,6 +2,7 @@
 
 mod connections;
 mod flows;
+mod measurements;
 mod names;
 mod programs;
 
@@ -19,8 +20,6 @@ use crate::{
     support::{deployment::*, *},
 };
 
-/// `scripts/install-test-tools` unpacks the packages here whose installation would change the machine.
-const UNPACKED_DIRECTORY: &str = "/var/cache/weir-test-programs/usr";
 const HOTEL_ADDRESS: [u8; 4] = [192, 0, 2, 80];
 const SERVICES: &str = "
     [[service]]
@@ -63,21 +62,9 @@ fn start_hotel_dns(client: &HostedNode) {
     });
 }
 
-/// Adds the unpacked programs to a host's `/usr`, and gives it its own `/run` and list of users.
-fn mount_unpacked_programs(node: &HostedNode) {
-    assert!(Path::new(UNPACKED_DIRECTORY).exists(), "{UNPACKED_DIRECTORY} is missing; run scripts/install-test-tools");
-    let options = format!("lowerdir={UNPACKED_DIRECTORY}:/usr");
-    read_output(node.host.command("mount").args(["-t", "overlay", "-o", &options, "overlay", "/usr"]));
-    mount_empty_directory(&node.host, "/run");
-    let path = node.directory().join("passwd");
-    fs::write(&path, fs::read_to_string("/etc/passwd").unwrap() + "systemd-resolve:x:61053:61053::/:/bin/false\n")
-        .unwrap();
-    read_output(node.host.command("mount").arg("--bind").arg(path).arg("/etc/passwd"));
-}
-
 /// Starts a system bus, and makes the host use systemd-resolved's stub.
 fn prepare_resolved(client: &HostedNode) -> Process {
-    mount_unpacked_programs(client);
+    mount_unpacked_programs(&client.host, client.directory());
     client.host.run(|| {
         ["/run/dbus", "/run/systemd/resolved.conf.d"].iter().for_each(|path| fs::create_dir_all(path).unwrap());
         let settings = "[Resolve]\nDNS=127.0.0.1\nFallbackDNS=\nLLMNR=no\nMulticastDNS=no\nCache=no\n";

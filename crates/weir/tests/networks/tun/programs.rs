@@ -1,7 +1,5 @@
 //! Debian's programs with no settings for Weir, each with a relay on its path killed.
 
-use std::os::unix::process::CommandExt;
-
 use super::*;
 use crate::programs::{ENTRY_RELAY, LAST_RELAY, MIDDLE_RELAY, Scenario};
 
@@ -9,8 +7,8 @@ const SITE_SERVICES: &str = "
     [[service]]
     name = 'servers'
     site = 'site'
-    hosts = ['corp.example', '*.corp.example']
-    ports = [21, 22, 80, 88, 389, 445, 5432, '50000-50009', '88/udp', '389/udp']
+    hosts = ['corp.example', '*.corp.example', '198.18.0.0/24']
+    ports = [21, 22, 80, 88, 389, 445, 5432, '50000-50009', 5201, 8554, '1-65535/udp']
 ";
 
 /// Every name of the site is its loopback address. Returns the processes of the laptop too.
@@ -19,15 +17,15 @@ fn start_scenario(has_resolved: bool) -> (Scenario, Vec<Process>) {
     let (deployment, client) = (&scenario.deployment, &scenario.client);
     let names = ["www", "static", "shell", "db", "ftp", "dc", "files"].map(|label| format!("{label}.corp.example"));
     add_site_hosts(deployment, &names.each_ref().map(|name| (name.as_str(), "127.0.0.1")));
-    allow_networks(deployment, "['127.0.0.1']");
+    allow_networks(deployment, "['127.0.0.1', '198.18.0.0/24']");
     add_services(deployment, SITE_SERVICES);
-    mount_unpacked_programs(&deployment.connector);
+    mount_unpacked_programs(&deployment.connector.host, deployment.directory());
     let mut processes = match has_resolved {
         true => vec![prepare_resolved(client), start_resolved(client)],
         false => Vec::new(),
     };
     if !has_resolved {
-        mount_unpacked_programs(client);
+        mount_unpacked_programs(&client.host, client.directory());
     }
     client.read_json(&["status"]);
     processes.push(start_helper(client));
@@ -91,39 +89,24 @@ fn check_database_and_ftp(has_resolved: bool) {
 /// The site is an Active Directory domain. The laptop finds its KDC by SRV records, and follows a DFS referral to a
 /// second name, for which it needs a second ticket.
 fn check_kerberos_and_smb(has_resolved: bool) {
-    const PASSWORD: &str = "Lab-password-1";
     let (mut scenario, _processes) = start_scenario(has_resolved);
     let (site, client) = (&scenario.deployment.connector, &scenario.client);
-    for directory in ["/var/lib/samba", "/var/cache/samba", "/var/log"] {
-        mount_empty_directory(&site.host, directory);
-    }
     let script = format!(
-        "mkdir /var/log/samba /run/root /run/data; cp {} /run/data; chmod -R a+rX /run/data
+        "mkdir /run/root /run/data; cp {} /run/data; chmod -R a+rX /run/data
          ln -s 'msdfs:files.corp.example\\data' /run/root/link
-         touch /run/smb.conf
-         samba-tool domain provision -s /run/smb.conf --realm CORP.EXAMPLE --domain CORP --host-name dc --server-role dc \
-           --adminpass {PASSWORD} --host-ip 192.0.2.1 --option 'interfaces = lo' --option 'bind interfaces only = yes' \
-           --option 'vfs objects = dfs_samba4 acl_xattr xattr_tdb' --option 'xattr_tdb:file = /run/xattr.tdb' 2>&1
          samba-tool spn add -s /run/smb.conf cifs/files.corp.example 'dc$'
          printf '[root]\\npath = /run/root\\nmsdfs root = yes\\n[data]\\npath = /run/data\\n' >> /run/smb.conf",
         scenario.payload.display()
     );
-    read_output(site.create_host_command("sh").args(["-ec", &script]));
-    let mut samba = site.create_host_command("samba");
-    // It signals its whole process group when it ends.
-    samba.args(["--foreground", "--no-process-group", "-M", "single", "-s", "/run/smb.conf"]).process_group(0);
-    let _samba = start_server(&site.host, samba.stdout(Stdio::null()).stderr(Stdio::null()), 445);
+    let _samba = start_domain_controller(&site.host, "127.0.0.1", &script);
 
-    fs::write(client.directory().join("password"), PASSWORD).unwrap();
+    fs::write(client.directory().join("password"), DOMAIN_PASSWORD).unwrap();
     fs::write(client.directory().join("krb5.conf"), "[libdefaults]\ndefault_realm = CORP.EXAMPLE\n").unwrap();
     let create_command = |scenario: &Scenario, line: &str| {
         let mut command = scenario.create_command("sh", "-c");
         command.arg(line).env("KRB5_CONFIG", "krb5.conf").env("KRB5CCNAME", "FILE:tickets");
         command
     };
-    wait_until("the domain's DNS and KDC listen", || {
-        read_output(site.host.command("ss").args(["-Hlun4", "sport = :53 or sport = :88"])).lines().count() >= 2
-    });
     read_output(&mut create_command(&scenario, "kinit administrator@CORP.EXAMPLE < password"));
     let line = "exec smbclient //dc.corp.example/root -s /dev/null --use-kerberos=required --use-krb5-ccache=tickets \
                 --realm CORP.EXAMPLE -N -c 'get link/payload copy'";
@@ -169,4 +152,98 @@ fn kinit_and_smbclient_through_systemd_resolved() {
 fn kinit_and_smbclient_through_resolv_conf() {
     require_lab!();
     check_kerberos_and_smb(false);
+}
+
+#[test]
+fn iperf3_and_mosh_carry_udp() {
+    require_lab!();
+    let (mut scenario, _processes) = start_scenario(false);
+    let site = &scenario.deployment.connector;
+    let _iperf3 = start_server(&site.host, site.create_host_command("iperf3").arg("-s").stdout(Stdio::null()), 5201);
+    let mut server = site.create_host_command("mosh-server");
+    server.args(["new", "--", "sh", "-c", "read -r line; echo $line > typed"]).env("LC_ALL", "C.UTF-8");
+    let (announcement, typed_path) = (read_output(&mut server), site.directory().join("typed"));
+    let (port, key) = announcement.split("MOSH CONNECT ").nth(1).unwrap().trim().split_once(' ').unwrap();
+
+    let mut iperf3 =
+        scenario.create_command("iperf3", "-c www.corp.example -u -b 1M -l 1200 -t 5 --logfile iperf3.log");
+    assert!(scenario.interrupt_transfer(ENTRY_RELAY, &mut iperf3).wait_for_exit().success());
+
+    // `script` gives it a terminal.
+    let address = resolve_name(&scenario.client, "shell.corp.example").unwrap();
+    let mut mosh = scenario.create_command("script", "-q /dev/null -c");
+    mosh.arg(format!("stty rows 24 cols 80; mosh-client {address} {port}")).envs([
+        ("MOSH_KEY", key),
+        ("LC_ALL", "C.UTF-8"),
+        ("TERM", "xterm"),
+    ]);
+    let mut mosh = Process::spawn(mosh.stdin(Stdio::piped()).stdout(Stdio::null()));
+    wait_until("mosh has a flow", || {
+        let events = scenario.deployment.connector.read_events("stream_opened");
+        events.iter().any(|event| event["destination"] == format!("shell.corp.example:{port}/udp"))
+    });
+    scenario.kill_relay(MIDDLE_RELAY);
+    io::Write::write_all(mosh.0.stdin.as_mut().unwrap(), b"after-the-kill\r").unwrap();
+    wait_until("the shell has the line", || fs::read_to_string(&typed_path).is_ok_and(|it| it == "after-the-kill\n"));
+}
+
+/// The site's browser stands for a camera, which announces its real address. No STUN or TURN server is involved.
+#[test]
+fn chromium_plays_webrtc_video_from_the_site() {
+    require_lab!();
+    let (scenario, _processes) = start_scenario(false);
+    let page = "<html><canvas></canvas><script type=module>
+        const peer = new RTCPeerConnection(), pause = () => new Promise(resolve => setTimeout(resolve, 100));
+        const send = async name => {
+          await peer.setLocalDescription();
+          while (peer.iceGatheringState != 'complete') await pause();
+          await fetch(name, {method: 'PUT', body: JSON.stringify(peer.localDescription)});
+        };
+        const receive = async name => {
+          let description;
+          while (!(description = await fetch(name).then(it => it.json()).catch(pause)));
+          await peer.setRemoteDescription(description);
+        };
+        if (location.hash) {
+          const canvas = document.querySelector('canvas'), context = canvas.getContext('2d');
+          setInterval(() => context.fillText(Math.random(), 100 * Math.random(), 100 * Math.random()), 40);
+          peer.addTrack(canvas.captureStream(25).getTracks()[0]);
+          await send('offer'); await receive('answer');
+        } else {
+          await receive('offer'); await send('answer');
+          while (![...(await peer.getStats()).values()].some(it => it.framesDecoded > 50)) await pause();
+          await fetch('played', {method: 'PUT', body: 'yes'});
+        }
+      </script></html>";
+    fs::write(scenario.deployment.directory().join("index.html"), page).unwrap();
+    let mut camera =
+        create_plain_chromium_command(&scenario.deployment.connector, "http://localhost/index.html#camera");
+    let _camera = Process::spawn(camera.arg("--disable-features=WebRtcHideLocalIpsWithMdns"));
+    let _viewer =
+        Process::spawn(&mut create_plain_chromium_command(&scenario.client, "http://www.corp.example/index.html"));
+    wait_until("the laptop has decoded 50 frames", || scenario.deployment.directory().join("played").exists());
+}
+
+/// The server sends to the port that the player has named, which the connector's socket has too.
+#[test]
+#[ignore = "Debian has no mediamtx; set WEIR_MEDIAMTX to its path"]
+fn ffmpeg_plays_rtsp_over_udp_with_default_options() {
+    require_lab!();
+    let (scenario, _processes) = start_scenario(false);
+    let site = &scenario.deployment.connector;
+    fs::write(site.directory().join("mediamtx.yml"), "paths:\n  live:\n").unwrap();
+    let mut server = site.create_host_command(&std::env::var("WEIR_MEDIAMTX").unwrap());
+    let log_path = site.directory().join("mediamtx.log");
+    let _server = start_server(&site.host, server.stdout(fs::File::create(&log_path).unwrap()), 8554);
+    let camera =
+        "-v error -re -f lavfi -i testsrc2=320x240 -c:v mpeg4 -f rtsp -rtsp_transport tcp rtsp://127.0.0.1:8554/live";
+    let _camera = Process::spawn(site.create_host_command("ffmpeg").args(camera.split(' ')));
+    wait_until("the camera publishes", || fs::read_to_string(&log_path).unwrap().contains("is publishing"));
+    let player = "-v error -i rtsp://www.corp.example:8554/live -frames:v 50 -f framehash -";
+    assert_eq!(
+        read_output(&mut scenario.create_command("ffmpeg", player)).lines().filter(|it| it.starts_with("0,")).count(),
+        50
+    );
+    let log = fs::read_to_string(log_path).unwrap();
+    assert!(log.contains("'live', with UDP") && !log.contains("reading from path 'live', with TCP"), "{log}");
 }

@@ -1,0 +1,54 @@
+# The TUN device: splice kernel sockets instead of running a TCP stack
+
+Programs without a proxy setting could not resolve a service, and a forward breaks TLS verification, Kerberos and SMB referrals.
+TCP must end at the client, because packets through circuits would be TCP over TCP. The question was which TCP.
+[performance/tun.md](../docs/performance/tun.md) has the figures of the result.
+
+## Which TCP
+
+The figures are of an earlier trial without Weir: one stream, an MTU of 65,535, CPU time of both ends.
+
+| Option | Gbit/s | CPU s/GB | Why not, or why |
+|---|---|---|---|
+| smoltcp | 20 to 27 | 0.4 to 0.6 | The fastest, and the plan. It was read and not built into Weir: buffers are fixed when a socket is created, so 10,000 fast connections cost gigabytes or none is fast. Each packet searches all sockets. The pump's rules for confirmations, resets after a FIN and keepalive would need a second implementation |
+| NAT to a listener | 12 to 17 | 0.9 to 1.1 | It hung behind a firewall that drops inbound connections, and the listener completes the handshake before the service has accepted |
+| **Two outbound sockets, spliced** | As the NAT: the same two copies | | Chosen. Either is above what one client carries |
+
+For each SYN the client connects a socket of its own to the same destination, from a second address of the device and the same
+port. Each SYN is answered with a SYN-ACK made from the other one: the client's at once, the application's when the service has
+accepted. After that, a segment's addresses alone say where it goes. That gives, each by itself:
+
+- No change to the pump. The scenarios of `check-promises` passed through the device at their first run.
+- No table of open connections, and so no timeouts for half-closed or orphaned ones.
+- A helper that needs no state to pass on the resets of a client that was killed.
+
+The price is a descriptor for each connection, as with SOCKS5, and a second copy of each byte.
+
+**Wrong guess.** When the helper ends, the client must reset the connections before the device disappears. The first version sent
+each socket a SYN, to learn its sequence numbers from the challenge ACK. Connection tracking marks that SYN invalid, so behind a
+stateful firewall nothing was reset. The client now resets its own sockets, and their segments take the ordinary way.
+
+**Wrong guess.** Only packets from the device's own address were accepted. WebRTC binds its sockets to the address of the default
+route's link, so UDP is now accepted from any local address.
+
+## Names and routes
+
+| Decision | Alternative, and why not |
+|---|---|
+| The pool is 198.19.0.0/16 | 100.64.0.0/10 is what ships and carriers use. Browsers take 198.19 for public, so Weir's own check of pages covers the device |
+| An address is never reused | With reuse, a program's cached address leads to another host. A page could then fill the pool with made-up names, so beyond a quarter of it a new name must exist at the site. Checking every name would cost each first lookup a round trip |
+| Routes in the main table, with holes cut out | Policy rules outlive a crash. `uidrange` would not keep other users out, since anyone can bind to the device |
+| Without systemd-resolved, a first `nameserver` on loopback | At an address of the device, each query after a crash would wait for a timeout. A closed port answers at once |
+| `ip` and `resolvectl` as programs | Netlink and D-Bus libraries add about 20 crates to the process that runs as root |
+
+## UDP
+
+A flow is a stream of framed datagrams. The design had a message beside the channels that is never repeated, and the protocol still
+reserves it. Links are TCP, so the two differ only when a circuit is lost: the stream then delivers late what was in flight. In return
+policy, limits, fair shares, the access log and failover needed no new code.
+
+What a stream has taken cannot be dropped, so datagrams wait in a queue before it, and are dropped at an age of 50 ms. The stream may
+hold only the bytes that it has sent in the last 10 ms. A fixed size would be either too much on a slow link or too little on a fast one.
+
+The connector uses the application's source port if it is free. RTSP names that port in `SETUP`, and the player's first packets open the
+flow, so media arrives as it does behind a home router. Answering `SETUP` with 461 would force TCP, but would change a stream's bytes.
