@@ -41,6 +41,23 @@ keystrokes' base RTT is about 80 ms.
 Interruptions at 2 Mbit/s fell from 186 to 258 in a run to between 0 and 4, all in the first seconds. Heartbeats, keystrokes and
 their copies take a third of that link.
 
+On real processes, both ends of each stream type on their own, which adds acknowledgements. Three alternating runs of `1c7474f3` and
+`5f792cf4` on 32 otherwise idle vCPUs, six trials at a time:
+
+| Case | Before | After |
+|---|---|---|
+| 30 downloads on 10 Mbit/s: slowest over mean | 49, 32, 49% | 97, 96, 99% |
+| Their sum, Mbit/s | 7.8, 7.5, 7.7 | 7.5, 7.5, 6.8 |
+| On 2 Mbit/s: slowest over mean | 14, 5, 0% | 83, **43**, 86% |
+| Interruptions there | 110, 94, 104 | **12, 54, 4** |
+| Keystroke p99 in ms on the hotel link, own download | 91, 91, 93 | 91, 91, 92 |
+| Others' uploads | 107, 129, 114 | 99, 129, 106 |
+| 1% loss, own download | 137, 144, 119 | 129, 127, 136 |
+| Wi-Fi, others' downloads | 50, 50, 66 | 50, 50, 71 |
+
+The 2 Mbit/s case misses its target of no interruption, and has not been traced. The simulator's table precedes the last form of the
+stall rule.
+
 ## What each change gained
 
 They were added in this order, so each figure includes the earlier ones.
@@ -68,7 +85,10 @@ They were added in this order, so each figure includes the earlier ones.
    and then gained nothing.
 5. **The port took its own start for a competitor** when retransmissions displaced its records. Four more seconds of observation
    cured that and left it 8 to 16% beside CUBIC. The backoff must now last through the observation.
-6. **Clients behind one router** ([failover-45](bugs/failover-45.md)) have no common endpoint, and nothing here helps them.
+6. **Shortening every stall interval** to a quarter second of the recent rate changed the timing of all transfers' starts. One link
+   with 2% loss then moved, and its new link set a false policer's cap: 64% busy. The rule now applies only after a timeout. That
+   weakness of a new link remains.
+7. **Clients behind one router** ([failover-45](bugs/failover-45.md)) have no common endpoint, and nothing here helps them.
 
 ## Open
 

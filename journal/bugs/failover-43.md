@@ -25,4 +25,4 @@ and need a limit across links, which is not implemented. One lead is that links 
 
 ## With one controller for the port
 
-The lead above was right: links competed with each other. [shared-bottleneck.md](../shared-bottleneck.md) has the fix, and `shared_port::downloads_that_fill_a_slow_site_interrupt_no_stream` tests it. The expected failure above remains. Its 40 clients type five times a second, and that traffic, its copies and the heartbeats of 48 links are outside the port's controller. That case was not traced again.
+The lead above was right: links competed with each other. [shared-bottleneck.md](../shared-bottleneck.md) has the fix, and `shared_port::downloads_that_fill_a_slow_site_interrupt_no_stream` tests it. On real processes, 30 clients on 2 Mbit/s still have 4 to 54 interruptions, after 94 to 110. The expected failure above remains too. Its 40 clients type five times a second, and that traffic, its copies and the heartbeats of 48 links are outside the port's controller. That case was not traced again.
