@@ -18,6 +18,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use futures_util::FutureExt;
 use rustix::process::{Pid, Signal, getpid, kill_process};
 use tokio::{net::UnixListener, time::sleep};
 use toml::{Table, Value};
@@ -35,12 +36,13 @@ use crate::{
     config::Config,
     connector::{ConnectorNode, reload_services},
     logging,
+    signals::ReloadSignal,
 };
 
 /// The keys of `[connector]` that a running process applies.
 const RELOADABLE_KEYS: [&str; 3] = ["services", "allowed_networks", "share_threads"];
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
-/// Lets the runtime deliver a stop signal that arrived while the workers were stopped.
+/// Lets the runtime deliver a signal that arrived while the workers were stopped.
 const SIGNAL_DELAY: Duration = Duration::from_millis(2);
 
 pub struct UpgradeServer {
@@ -115,6 +117,7 @@ impl UpgradeServer {
     ) -> Result<Infallible> {
         // The records that wait in this process's memory would be lost.
         ensure!(!logging::is_audit_blocked(), "the connector cannot write its log");
+        let mut reload_signal = ReloadSignal::new()?;
         tracing::info!(event = "upgrade_started");
         connector.flush_directory().await;
         let mut successor = self.spawn_successor()?;
@@ -157,6 +160,10 @@ impl UpgradeServer {
         connector.close_access_record().await;
         _ = requester.send_message(&response);
         sleep(SIGNAL_DELAY).await;
+        // The successor may have read its file before the edit that this signal announces.
+        if reload_signal.receive().now_or_never().is_some() {
+            _ = kill_process(retirement.successor, Signal::HUP);
+        }
         retirement.end_process()
     }
 

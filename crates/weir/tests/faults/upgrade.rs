@@ -183,6 +183,23 @@ fn a_reload_replaces_the_process_only_for_a_new_binary_or_setting() {
 }
 
 #[test]
+fn a_reload_signal_during_an_upgrade_reaches_the_successor() {
+    let service = EchoService::start();
+    let mut network = DevNetwork::start(&["--relays=3", &service.format_argument("echo")]);
+    let link = restart_through_link(&mut network);
+    install_script(&link, &format!("until [ -e \"$0.start\" ]; do sleep 0.05; done; exec '{BINARY}' \"$@\""));
+    let connector = network.get_node(CONNECTOR);
+    thread::scope(|scope| {
+        scope.spawn(|| upgrade_connector(connector));
+        connector.wait_for_events("upgrade_started", 1);
+        connector.send_signal(Signal::HUP);
+        connector.wait_for_events("services_reloaded", 1);
+        fs::write(link.with_extension("start"), "").unwrap();
+    });
+    connector.wait_for_events("services_reloaded", 2);
+}
+
+#[test]
 fn the_first_process_id_stands_for_its_successors() {
     let service = EchoService::start();
     let mut network = DevNetwork::start(&["--relays=3", &service.format_argument("echo")]);
