@@ -25,6 +25,10 @@ A connector's restart reset every stream that outlasted its drain: 8,104 of 8,10
 
 **Pending connects.** The service has been given no byte, so the successor connects again. Waiting for them would add their timeout to everyone's pause. The service may see one empty connection, as it may for a withdrawn open.
 
+**UDP flows.** The first version reset them, since the next datagram starts a new flow. A model tester found two faults in that. A flow that only receives, as RTP video does, sends no next datagram. And the new flow had another source port. Now the socket moves too, with the two datagrams that the stream may have carried in part. Whole datagrams that wait in memory are dropped, as they would be after 50 ms.
+
+**A SIGHUP during the upgrade** was applied and logged by the old process only, after the new one had read the file. The old one now passes it on.
+
 **`reload` and `restart`.** Adding a service should not break every circuit, so `reload` replaces the process only if the binary or a fixed setting has changed. `restart` stays a stop and a start, which a changed unit needs.
 
 ## The storm of handshakes

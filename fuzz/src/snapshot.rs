@@ -6,7 +6,7 @@ use weir_directory::{Identity, Role};
 use weir_proto::{
     Instant, Node,
     connector::{Connector, ConnectorConfig, ConnectorShared},
-    endpoint::snapshot::{SessionSnapshot, Snapshot, SocketSnapshot},
+    endpoint::snapshot::{FlowSnapshot, SessionSnapshot, Snapshot, SocketSnapshot},
 };
 use weir_sim::{AccessLink, Direction, Fault, HostId, Simulation, Source, StreamPlan, take_connector_events};
 
@@ -76,11 +76,12 @@ pub fn create_seeds() -> Vec<Vec<u8>> {
         has_read_fin: false,
         has_sent_fin: true,
         failure: None,
+        flow: Some(FlowSnapshot { received_part: vec![0, 9, 1].into(), unsent_part: vec![2].into() }),
     };
     let capture_after = |delay_ms| {
         simulation.run_for(millis(delay_ms)).unwrap();
         let mut snapshot = simulation.capture_snapshot(connector);
-        snapshot.sessions[0].transport.streams[0].socket = Some(socket);
+        snapshot.sessions[0].transport.streams[0].socket = Some(socket.clone());
         snapshot.encode()
     };
     [700, 3500, 3000].map(capture_after).into()

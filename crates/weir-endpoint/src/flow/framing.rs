@@ -41,6 +41,11 @@ fn decode_frame(frame: &[u8]) -> FlowEvent<'_> {
 }
 
 impl FlowDecoder {
+    #[cfg(target_os = "linux")]
+    pub(super) fn get_partial_frame(&self) -> &[u8] {
+        &self.partial_frame
+    }
+
     pub fn decode_events(&mut self, mut bytes: &[u8], mut handle_event: impl FnMut(FlowEvent<'_>)) {
         while !bytes.is_empty() {
             if self.partial_frame.is_empty()

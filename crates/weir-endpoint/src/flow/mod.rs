@@ -1,6 +1,8 @@
 //! UDP flows. Each is a stream of framed datagrams, and so has a stream's policy, limits, shares, log lines and failover.
 
 mod framing;
+#[cfg(target_os = "linux")]
+mod handover;
 mod queue;
 mod service_socket;
 
@@ -24,6 +26,8 @@ use weir_directory::Destination;
 use weir_proto::budget::Budget;
 
 pub use self::framing::{FlowDecoder, FlowEvent};
+#[cfg(target_os = "linux")]
+pub(crate) use self::handover::restore_flow;
 use self::queue::SendQueue;
 pub(crate) use self::service_socket::open_service_socket;
 use crate::{Client, SocketAdapter};
@@ -51,6 +55,11 @@ trait FlowSocket: Send {
     fn deliver_event(&mut self, event: FlowEvent<'_>, queue: &mut SendQueue);
     /// Moves what has arrived to `queue`. The waker of `context` asks for another call.
     fn receive_events(&mut self, _: &mut Context<'_>, _: &mut SendQueue) {}
+    /// Only a connector's flow has a socket of its own.
+    #[cfg(target_os = "linux")]
+    fn get_descriptor(&self) -> Option<std::os::fd::RawFd> {
+        None
+    }
 }
 
 struct FlowState {
@@ -139,6 +148,11 @@ impl SocketAdapter for FlowAdapter {
 
     fn check_connection(&self) -> io::Result<bool> {
         Ok(false)
+    }
+
+    #[cfg(target_os = "linux")]
+    fn capture_flow(&self) -> Option<(weir_proto::endpoint::snapshot::FlowSnapshot, std::os::fd::RawFd)> {
+        self.0.lock().capture_flow()
     }
 }
 

@@ -24,8 +24,8 @@ const SHARE_DIVISOR: usize = 8;
 pub(super) struct SendQueue {
     /// With the times of their arrival.
     frames: VecDeque<(Instant, Vec<u8>)>,
-    /// The part of the first frame that the stream has taken. Such a frame must be completed.
-    taken_size: usize,
+    /// The part of the first frame that the stream has taken, if it has begun. Such a frame must be completed.
+    taken_size: Option<usize>,
     cost: usize,
     /// The cost beyond `MIN_CAPACITY`. Before the flow has a budget, it holds up to one datagram of any size.
     pub reservation: Option<Reservation>,
@@ -58,7 +58,7 @@ impl SendQueue {
     }
 
     fn drop_oldest_if(&mut self, is_due: impl Fn(Instant) -> bool) -> bool {
-        let index = usize::from(self.taken_size > 0);
+        let index = usize::from(self.taken_size.is_some());
         let is_dropped = self.frames.get(index).is_some_and(|&(time, _)| is_due(time));
         if let Some((_, frame)) = is_dropped.then(|| self.frames.remove(index)).flatten() {
             (self.cost, self.drop_count) = (self.cost - frame.len() - FRAME_OVERHEAD, self.drop_count + 1);
@@ -85,15 +85,16 @@ impl SendQueue {
     pub fn take_bytes(&mut self, buffer: &mut [u8]) -> usize {
         let (limit, mut size) = (MIN_BACKLOG_SIZE.max(self.sent_average.map_or(0, |it| it.0 as usize)), 0);
         while size < buffer.len()
-            && (self.taken_size > 0 || self.backlog_size < limit)
+            && (self.taken_size.is_some() || self.backlog_size < limit)
             && let Some((_, frame)) = self.frames.front()
         {
-            let part = &frame[self.taken_size..frame.len().min(self.taken_size + buffer.len() - size)];
+            let taken_size = self.taken_size.get_or_insert(0);
+            let part = &frame[*taken_size..frame.len().min(*taken_size + buffer.len() - size)];
             buffer[size..][..part.len()].copy_from_slice(part);
             (size, self.backlog_size) = (size + part.len(), self.backlog_size + part.len());
-            self.taken_size += part.len();
-            if self.taken_size == frame.len() {
-                (self.cost, self.taken_size) = (self.cost - frame.len() - FRAME_OVERHEAD, 0);
+            *taken_size += part.len();
+            if *taken_size == frame.len() {
+                (self.cost, self.taken_size) = (self.cost - frame.len() - FRAME_OVERHEAD, None);
                 self.frames.pop_front();
             }
         }
@@ -102,6 +103,24 @@ impl SendQueue {
             self.reserve_memory();
         }
         size
+    }
+}
+
+#[cfg(target_os = "linux")]
+impl SendQueue {
+    /// Returns the rest of the frame that the stream has begun to take.
+    pub fn get_unsent_part(&self) -> &[u8] {
+        self.taken_size.map_or(&[], |size| &self.frames[0].1[size..])
+    }
+
+    /// Continues with the result of another queue's [`Self::get_unsent_part`].
+    pub fn from_unsent_part(now: Instant, part: &[u8]) -> Self {
+        let mut queue = Self::default();
+        if !part.is_empty() {
+            queue.taken_size = Some(0);
+            queue.push_frame(now, part.into());
+        }
+        queue
     }
 }
 

@@ -43,9 +43,14 @@ pub fn open_service_socket(
     }
     socket.connect(&peer.into())?;
     socket.set_nonblocking(true)?;
-    let socket = UdpSocket::from_std(socket.into())?;
-    let addresses = Addresses { local: socket.local_addr()?, peer };
-    Ok(ApplicationSocket::Adapter(Box::new(FlowAdapter::new(ServiceSocket::new(socket))), Some(addresses)))
+    let (adapter, addresses) = create_adapter(socket.into())?;
+    Ok(ApplicationSocket::Adapter(Box::new(adapter), Some(addresses)))
+}
+
+/// `socket` must be connected and non-blocking.
+pub(super) fn create_adapter(socket: std::net::UdpSocket) -> io::Result<(FlowAdapter, Addresses)> {
+    let addresses = Addresses { local: socket.local_addr()?, peer: socket.peer_addr()? };
+    Ok((FlowAdapter::new(ServiceSocket::new(UdpSocket::from_std(socket)?)), addresses))
 }
 
 struct ServiceSocket {
@@ -91,5 +96,10 @@ impl FlowSocket for ServiceSocket {
             frame.into_iter().for_each(|frame| queue.push_frame(Instant::now(), frame));
         }
         context.waker().wake_by_ref();
+    }
+
+    #[cfg(target_os = "linux")]
+    fn get_descriptor(&self) -> Option<std::os::fd::RawFd> {
+        Some(std::os::fd::AsRawFd::as_raw_fd(&*self.socket))
     }
 }

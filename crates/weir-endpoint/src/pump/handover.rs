@@ -12,9 +12,10 @@ use weir_proto::endpoint::{
 };
 
 use super::{Application, ApplicationSocket, Attachment, Owner, PumpContext, StreamPump};
+use crate::flow::restore_flow;
 
 impl StreamPump {
-    /// Returns `None` unless the stream has a TCP socket. The descriptor is valid until the pump is next served.
+    /// Returns `None` unless the stream has a TCP or UDP socket. The descriptor is valid until the pump is next served.
     pub fn capture_socket(&self, key: StreamKey) -> Option<(SocketSnapshot, RawFd)> {
         let Application {
             connection,
@@ -32,8 +33,12 @@ impl StreamPump {
             is_bulk_queued: _,
             rate_turns: _,
         } = &**self.applications.get(&key)?;
-        let ApplicationSocket::Tcp(socket, _) = &connection.socket else { return None };
-        Some((connection.to_snapshot(addresses.map(|it| it.peer)), socket.as_raw_fd()))
+        let (flow, descriptor) = match &connection.socket {
+            ApplicationSocket::Tcp(socket, _) => (None, socket.as_raw_fd()),
+            ApplicationSocket::Adapter(adapter, _) => adapter.capture_flow().map(|(flow, fd)| (Some(flow), fd))?,
+            ApplicationSocket::Pipe(_) => return None,
+        };
+        Some((SocketSnapshot { flow, ..connection.to_snapshot(addresses.map(|it| it.peer)) }, descriptor))
     }
 
     /// Attaches the socket outside the workers' threads. Nothing is read or written until the pump is served.
@@ -41,10 +46,14 @@ impl StreamPump {
         &mut self,
         context: &PumpContext,
         (key, stream): (StreamKey, &StreamSnapshot),
-        (snapshot, descriptor): (SocketSnapshot, OwnedFd),
+        (snapshot, descriptor): (&SocketSnapshot, OwnedFd),
     ) -> io::Result<()> {
-        let socket =
-            ApplicationSocket::with_peer_address(TcpStream::from_std(descriptor.into())?, snapshot.peer_address);
+        let socket = match &snapshot.flow {
+            Some(flow) => restore_flow(descriptor, flow, snapshot.has_sent_fin)?,
+            None => {
+                ApplicationSocket::with_peer_address(TcpStream::from_std(descriptor.into())?, snapshot.peer_address)
+            }
+        };
         let attachment = Attachment::new(socket, Owner { is_open: true, is_connector: true, ..Owner::default() });
         self.attach(
             context,

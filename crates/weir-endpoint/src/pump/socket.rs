@@ -42,6 +42,11 @@ pub trait SocketAdapter: Send {
     fn is_awaiting_output(&self) -> bool;
     /// Fails if the connection has, and otherwise returns whether the application's FIN has arrived.
     fn check_connection(&self) -> io::Result<bool>;
+    /// Returns the state and the descriptor of a connector's UDP flow, for its successor.
+    #[cfg(target_os = "linux")]
+    fn capture_flow(&self) -> Option<(weir_proto::endpoint::snapshot::FlowSnapshot, std::os::fd::RawFd)> {
+        None
+    }
 }
 
 pub(crate) enum ApplicationSocket {

@@ -250,11 +250,12 @@ impl Connection {
             receive_buffer: _,
             has_unconfirmed_bytes: _,
         } = self;
-        SocketSnapshot { peer_address, has_received_fin, has_read_fin, has_sent_fin, failure }
+        SocketSnapshot { peer_address, has_received_fin, has_read_fin, has_sent_fin, failure, flow: None }
     }
 
-    pub fn apply_snapshot(&mut self, snapshot: SocketSnapshot) {
-        let SocketSnapshot { peer_address: _, has_received_fin, has_read_fin, has_sent_fin, failure } = snapshot;
+    pub fn apply_snapshot(&mut self, snapshot: &SocketSnapshot) {
+        let &SocketSnapshot { peer_address: _, has_received_fin, has_read_fin, has_sent_fin, failure, flow: _ } =
+            snapshot;
         (self.has_received_fin, self.has_read_fin, self.has_sent_fin) = (has_received_fin, has_read_fin, has_sent_fin);
         (self.failure, self.has_unconfirmed_bytes) = (failure, true);
     }

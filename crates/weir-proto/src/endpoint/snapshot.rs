@@ -200,8 +200,8 @@ pub struct ReceiveSnapshot {
     pub returned: u64,
 }
 
-/// What the kernel does not tell a second time about a service's TCP socket.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+/// What the kernel does not tell a second time about a service's socket.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SocketSnapshot {
     pub peer_address: Option<SocketAddr>,
     pub has_received_fin: bool,
@@ -209,6 +209,17 @@ pub struct SocketSnapshot {
     pub has_sent_fin: bool,
     /// Whether the failure, if there was one, followed the service's FIN.
     pub failure: Option<bool>,
+    /// `None` for a TCP socket.
+    pub flow: Option<FlowSnapshot>,
+}
+
+/// The datagrams of a UDP flow that its stream has carried in part. Whole ones that still wait are dropped.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FlowSnapshot {
+    /// The start of a frame from the client.
+    pub received_part: ByteBuf,
+    /// The end of a frame to the client.
+    pub unsent_part: ByteBuf,
 }
 
 /// Fails unless `is_valid`, and all `offsets` are in the range that the engine can compute with.

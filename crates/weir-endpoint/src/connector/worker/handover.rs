@@ -34,8 +34,9 @@ impl ConnectorWorker {
             for stream in &mut snapshot.transport.streams {
                 let socket =
                     sockets.zip(session.find_stream(stream.index)).and_then(|(it, key)| it.pump.capture_socket(key));
-                stream.socket = socket.map(|(socket, _)| socket);
-                descriptors.extend(socket.map(|(_, descriptor)| descriptor));
+                let (socket, descriptor) = socket.unzip();
+                stream.socket = socket;
+                descriptors.extend(descriptor);
             }
             Some(snapshot)
         })
@@ -53,7 +54,7 @@ impl ConnectorWorker {
             let mut sockets = SessionSockets::take_from(session);
             for stream in &snapshot.transport.streams {
                 let key = session.find_stream(stream.index).expect("each stream of the snapshot was restored");
-                if let Some(socket) = stream.socket {
+                if let Some(socket) = &stream.socket {
                     let descriptor = descriptors.next().ok_or(SnapshotError::Invalid("number of sockets"))?;
                     sockets.pump.restore_socket(&self.context, (key, stream), (socket, descriptor))?;
                 } else if stream.phase == PhaseSnapshot::Open {

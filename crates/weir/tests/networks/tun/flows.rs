@@ -165,3 +165,26 @@ fn flow_survives_a_kill_at_each_hop_with_its_source_port_and_repeats_nothing() {
     assert!(datagrams.is_sorted_by(|first, second| first < second));
     assert_eq!((sources.len(), scenario.deployment.connector.read_events("stream_opened").len()), (1, 1));
 }
+
+#[test]
+fn flow_that_only_receives_survives_upgrades_with_its_source_port() {
+    require_lab!();
+    let (deployment, client) = start_site();
+    let connector = &deployment.connector;
+    let service = connector.host.run(|| UdpSocket::bind("10.20.0.1:80").unwrap());
+    service.set_read_timeout(Some(TIMEOUT)).unwrap();
+    let application = Application::associate(&client, "app.corp.example", 80);
+    application.socket.set_read_timeout(Some(Duration::from_millis(100))).unwrap();
+    application.send_datagram(b"play");
+    let source = service.recv_from(&mut [0; 4]).unwrap().1;
+    for index in 0..2 {
+        read_output(&mut connector.create_command(&["connector", "upgrade"]));
+        wait_until("a datagram from the service arrives", || {
+            service.send_to(&[index; 20_000], source).unwrap();
+            std::iter::from_fn(|| application.receive_datagram().ok()).any(|data| data == [index; 20_000])
+        });
+    }
+    application.send_datagram(b"stop");
+    assert_eq!(service.recv_from(&mut [0; 4]).unwrap().1, source);
+    assert_eq!(connector.read_events("stream_opened").len(), 1);
+}

@@ -197,6 +197,7 @@ fn the_sample_of_format_1_decodes() {
     assert!(matches!((&first.state, &second.state), (StateSnapshot::Active, StateSnapshot::Outage { .. })));
     assert!(matches!(first.streams[1].phase, PhaseSnapshot::Opening { .. }));
     assert_eq!(first.streams[1].receive.parts[0].1.len(), 300);
-    let socket = first.streams[0].socket.unwrap();
+    let socket = first.streams[0].socket.as_ref().unwrap();
+    assert_eq!(socket.flow.as_ref().unwrap().received_part[..], [0, 9, 1]);
     assert_eq!((socket.peer_address, socket.has_sent_fin), ("10.0.0.5:22".parse().ok(), true));
 }
