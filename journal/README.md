@@ -15,6 +15,8 @@ Each entry is one design decision: the problem, every option with its numbers, a
 - [The first seconds after a relay fails](failover-storm.md)
 - [Paths that stay short, and standbys that share a region](path-selection.md)
 - [How relays find degraded relays and links](link-health.md)
+- [Staying calm when every host stalls](stability.md)
+- [Fair admission of new streams](fair-admission.md)
 - [Overload control: refuse early, and let clients wait](overload-control.md)
 
 ## Credit, queues and rates
@@ -25,6 +27,7 @@ Each entry is one design decision: the problem, every option with its numbers, a
 - [Shares by identity](identity-shares.md)
 - [Sharing a relay's bandwidth limit](bandwidth-limit.md)
 - [Rate control](congestion-control.md)
+- [One controller for a connector's port](shared-bottleneck.md)
 - [How many TCP connections a link has](bulk-connection.md)
 - [Waiting behind a session's own transfers](bulk-window.md)
 - [Priorities within a round, and a saturated relay](round-priorities.md)
@@ -48,6 +51,8 @@ Each entry is one design decision: the problem, every option with its numbers, a
 - [A connector with several workers](connector-workers.md)
 - [A connector's dependencies: DNS, services, descriptors and its log](connector-targets.md)
 - [Stream opens at a connector](stream-opens.md)
+- [Bounded rounds, and threads that workers share](bounded-rounds.md)
+- [The TUN device](tun-device.md)
 - [Local interfaces](local-interfaces.md)
 - [Naming the part of a path that limits a transfer](path-diagnosis.md)
 
