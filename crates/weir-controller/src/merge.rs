@@ -221,10 +221,12 @@ impl Transaction<'_> {
         };
         account.devices.retain(|device| !self.contents.is_revoked(name, device.generation));
         let topology_kind = Kind::find_in_topology(&self.contents, name.as_str());
-        // Only the directory records the revocation of a name that a branch does not know.
-        let is_revoked_by_name = [self.base.contents(), other_contents].iter().zip(originals).any(|(contents, it)| {
-            it.is_none() && account.kind == Kind::Technician && contents.get_minimum_generation(name.as_str()) > 0
-        });
+        // Only the directory records the revocation of a name that a branch does not know. An equal generation came
+        // with the other branch's directory, which can arrive before its log.
+        let generations = [self.base.contents(), other_contents].map(|it| it.get_minimum_generation(name.as_str()));
+        let is_revoked_by_name = account.kind == Kind::Technician
+            && generations[0] != generations[1]
+            && generations.iter().zip(originals).any(|(generation, it)| it.is_none() && *generation > 0);
         if !account.is_revoked
             && (is_revoked_by_name
                 || topology_kind != matches!(account.kind, Kind::Relay | Kind::Connector).then_some(account.kind))

@@ -50,6 +50,21 @@ async fn applying_the_current_file_before_a_merge_keeps_keys_and_memberships() {
 }
 
 #[tokio::test]
+async fn directory_that_arrives_before_its_log_revokes_nobody() {
+    let (mut network, mut relay, _) = start_with_backup().await;
+    let mut connector = network.add_node("york-0").await;
+    network.run_admin("backup @second.db").await.unwrap();
+    let bo = network.add_node("bo --group field").await;
+    network.run_admin("set-groups bo ops").await.unwrap();
+    connector.synchronize_directory().await;
+    restore_and_fork(&mut network, &mut relay, Some("second.db")).await;
+    connector.synchronize_directory().await;
+    relay.synchronize_directory().await;
+    assert_eq!(network.get_state("bo").await, "enrolled");
+    assert_eq!([relay.is_authorized(&bo, "ssh"), relay.admit_node(&bo).is_ok()], [true; 2]);
+}
+
+#[tokio::test]
 async fn backup_that_replaces_an_empty_database_keeps_keys_and_memberships() {
     let (mut network, mut relay, ada) = start_with_backup().await;
     restore_and_fork(&mut network, &mut relay, None).await;
