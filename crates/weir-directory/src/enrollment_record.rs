@@ -95,3 +95,29 @@ impl Contents {
             && self.enrollments.get(&Fingerprint::new(&(name, generation, keys), ENROLLMENT_FINGERPRINT_BITS)).is_none()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{VerifyingKey, contents::SealedEnrollment, encode};
+
+    #[test]
+    fn record_confirms_no_other_keys_with_its_fingerprint() {
+        // A collision search found these keys, whose records have the same fingerprint.
+        let keys = [0x42f807b84af202c_u64, 0x59dfc33909bbef9].map(|number| {
+            let mut agreement = [0; 32];
+            agreement[..8].copy_from_slice(&number.to_le_bytes());
+            PublicKeys { signing: VerifyingKey([0; 32]), agreement }
+        });
+        let (name, record_key): (Name, _) = ("ada".parse().unwrap(), RecordKey::new(&[1; 32]));
+        let fields = keys.each_ref().map(|keys| (&name, 1u64, keys));
+        let fingerprints = fields.map(|it| Fingerprint::new(&it, ENROLLMENT_FINGERPRINT_BITS));
+        assert_eq!(fingerprints[0], fingerprints[1]);
+
+        let mut bytes = encode(&(&name, Vec::<GroupId>::new(), &compute_hash(&fields[0])[22..]));
+        record_key.apply_keystream(fingerprints[0], &mut bytes);
+        let mut contents = Contents::default();
+        contents.enrollments.insert(fingerprints[0], SealedEnrollment { generation: 1, ciphertext: bytes.into() });
+        assert_eq!(keys.map(|keys| contents.has_record(&record_key, &name, 1, &keys)), [true, false]);
+    }
+}

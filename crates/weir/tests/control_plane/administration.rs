@@ -5,7 +5,7 @@ use std::{
     io::{Read, Write},
     net::Shutdown,
     process::{Command, Stdio},
-    time::{Instant, SystemTime},
+    time::{Duration, Instant, SystemTime},
 };
 
 use toml::{Table, toml};
@@ -97,6 +97,39 @@ fn bulk_invitation_does_not_delay_a_revocation_and_can_be_repeated_after_a_crash
     }
     let reply = network.query_admin(&["invite", "--csv", staff_path.to_str().unwrap()]);
     assert_eq!(reply["skipped"].as_array().unwrap().len(), names.len());
+}
+
+#[test]
+fn crash_during_a_bulk_invitation_leaves_all_of_it_or_nothing() {
+    const ROW_COUNT: usize = 10_000;
+    let mut network = start_network(&["--relays=3"]);
+    let staff_path = network.directory().join("staff.csv");
+    let count_technicians =
+        |network: &DevNetwork| network.query_admin(&["list", "technicians"]).as_array().unwrap().len();
+    let mut duration = Duration::ZERO;
+    // The first round measures the command, and each later one crashes at another fraction of it.
+    for round in 0..4 {
+        let rows: String = (0..ROW_COUNT).map(|index| format!("user-{round}-{index},technicians\n")).collect();
+        fs::write(&staff_path, format!("name,groups\n{rows}")).unwrap();
+        let mut command = network.get_node(CONTROLLER).create_command(&["admin", "invite", "--csv"]);
+        // It cannot write its tokens, so they stay undelivered even if it wins the race.
+        command.arg(&staff_path).stdout(fs::File::create("/dev/full").unwrap()).stderr(Stdio::null());
+        let (previous_count, started_at) = (count_technicians(&network), Instant::now());
+        let mut invitation = Process::spawn(&mut command);
+        if round > 0 {
+            std::thread::sleep(duration * round / 4);
+            network.get_node(CONTROLLER).kill();
+            network.restart_node(CONTROLLER);
+        }
+        assert!(!invitation.wait_for_exit().success());
+        if round == 0 {
+            duration = started_at.elapsed();
+        }
+        let added_count = count_technicians(&network) - previous_count;
+        assert!([0, ROW_COUNT].contains(&added_count), "round {round} added {added_count} names");
+        let reply = network.query_admin(&["invite", "--csv", staff_path.to_str().unwrap()]);
+        assert_eq!(reply["tokens"].as_array().unwrap().len(), ROW_COUNT, "round {round}");
+    }
 }
 
 #[test]

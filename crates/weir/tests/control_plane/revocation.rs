@@ -193,3 +193,26 @@ mod known_issues {
         assert_eq!(error_kind, Err(std::io::ErrorKind::ConnectionReset), "the stream outlasts the revocation");
     }
 }
+
+#[test]
+fn revoking_one_device_keeps_the_streams_of_the_other() {
+    let mut network = start_network(&["--relays=3", "--clients=2"]);
+    let mut first_stream = network.open_echo_stream(0);
+    let tablet = network.get_node("client-1").clone();
+    tablet.kill();
+    std::fs::remove_dir_all(tablet.get_state_directory().path()).unwrap();
+    let token = network.run_admin(&["invite", "client-0", "--device", "tablet"]);
+    read_output(&mut tablet.create_command(&["enroll", token.trim()]));
+    network.restart_node(&tablet.name);
+    let mut tablet_stream = network.wait_for_echo_stream(1);
+    assert_echo(&mut first_stream, b"beside the tablet");
+
+    let started_at = SystemTime::now();
+    let version = network.change_directory(&["revoke", "client-0", "--device", "tablet"]);
+    assert_reset(&mut tablet_stream);
+    assert!(started_at.elapsed().unwrap() < ENFORCEMENT_DEADLINE);
+    network.wait_for_saved_directories(version);
+    assert!(network.open_stream(1, "echo").is_err());
+    assert_echo(&mut first_stream, b"after the revocation");
+    network.open_echo_stream(0);
+}
