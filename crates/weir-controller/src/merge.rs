@@ -143,7 +143,9 @@ impl Transaction<'_> {
         connectors.retain(|name, _| merged.relays.get(name.as_str()).is_none());
         merged.connectors.replace_all(connectors);
 
-        let ids = map_group_ids(later, merged, |_| true);
+        let mut ids = map_group_ids(later, merged, |_| true);
+        ids.extend(later.users.iter().map(|(_, id)| (*id, *id)));
+        merged.users.replace_all(collect_table(&later.users));
         let mut services = collect_table(&later.services);
         services.values_mut().for_each(|it| it.allowed_groups = translate_groups(&it.allowed_groups, &ids));
         merged.services.replace_all(services);

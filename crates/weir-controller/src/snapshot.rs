@@ -140,7 +140,8 @@ impl Snapshot {
             let (current, root) = (Some(&self.directory).filter(|it| it.version() > 0), self.authority.chain().root());
             let directory = Directory::apply_update(current, &KeyChain::new(root), Scope::Full, update.clone())?;
             let groups = directory.contents().groups.iter_differences(&self.directory.contents().groups);
-            self.group_ids.extend(groups.filter_map(|(.., id)| id.copied()));
+            let users = directory.contents().users.iter_differences(&self.directory.contents().users);
+            self.group_ids.extend(groups.chain(users).filter_map(|(.., id)| id.copied()));
             self.directory = directory;
             let head = self.directory.head();
             self.known_hashes.insert(head.compute_digest(), 0);

@@ -89,6 +89,8 @@ pub struct Contents {
     pub services: Table<Service>,
     pub settings: Table<Settings>,
     pub identities: Table<IdentityOverride>,
+    /// The id that stands in `allowed_groups` for a technician whom a policy names. Clients learn only their own.
+    pub users: Table<GroupId>,
     /// The devices that were revoked alone, by name and generation. The value is the generation.
     pub(crate) revoked_devices: Table<u64, (Name, u64)>,
     /// This table and the next five hold what releases without the log published. Nothing is added to them.
@@ -125,7 +127,8 @@ macro_rules! for_each_table {
             checkpoints(9, false),
             admins(11, false),
             token_groups(13, false),
-            revoked_devices(15, true)
+            revoked_devices(15, true),
+            users(17, false)
         )
     };
 }

@@ -1,6 +1,7 @@
 //! The verified directory, and the admission and access rules that it defines.
 
 use std::{
+    borrow::Cow,
     sync::{Arc, OnceLock},
     time::Duration,
 };
@@ -251,6 +252,15 @@ impl Directory {
     pub fn get_groups<'a>(&'a self, credential: &'a Credential) -> &'a [GroupId] {
         let identity = self.contents.identities.get(credential.name.as_str());
         identity.and_then(|identity| identity.groups.as_deref()).unwrap_or(&credential.groups)
+    }
+
+    /// Returns the ids to pass to [`Self::authorize`]: the groups, and the holder's own id if a policy names the holder.
+    pub fn get_policy_groups<'a>(&'a self, credential: &'a Credential) -> Cow<'a, [GroupId]> {
+        let groups = self.get_groups(credential);
+        match self.contents.users.get(credential.name.as_str()) {
+            Some(id) if credential.role == Role::Client => [groups, &[*id]].concat().into(),
+            _ => groups.into(),
+        }
     }
 
     /// Applies the policy, which denies by default.

@@ -50,7 +50,8 @@ struct SiteEntry {
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct PolicyEntry {
-    groups: Names,
+    groups: Option<Names>,
+    users: Option<Names>,
     services: Option<Names>,
     sites: Option<Names>,
 }
@@ -100,7 +101,15 @@ pub(crate) type Declarations = BTreeMap<Name, usize>;
 pub(crate) struct ServiceDeclaration {
     /// Its `allowed_groups` is empty, because new groups have no ids yet.
     pub service: Service,
-    pub groups: BTreeSet<Name>,
+    pub subjects: BTreeSet<Subject>,
+}
+
+/// Whom a policy allows.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Subject {
+    Group(Name),
+    /// The technician need not be invited yet.
+    User(Name),
 }
 
 impl<'a> Topology<'a> {
@@ -138,33 +147,41 @@ impl<'a> Topology<'a> {
 
     fn parse_services(&self, file: &File) -> Result<BTreeMap<Name, ServiceDeclaration>, Refusal> {
         let services = self.declare_names("service", file.service.iter().map(|service| &service.name))?;
-        let mut service_groups = BTreeMap::<Name, BTreeSet<Name>>::new();
-        let mut site_groups = service_groups.clone();
+        let mut service_subjects = BTreeMap::<Name, BTreeSet<Subject>>::new();
+        let mut site_subjects = service_subjects.clone();
         for policy in &file.policy {
-            let PolicyEntry { groups, services: allowed_services, sites } = policy.get_ref();
+            let PolicyEntry { services: allowed_services, sites, .. } = policy.get_ref();
             if allowed_services.is_none() && sites.is_none() {
                 return Err(self.refuse_at(policy.span().start, "a policy needs `services` or `sites`".into()));
             }
-            let groups = groups.iter().map(|group| self.resolve_name("group", &self.groups, group));
-            let groups = groups.collect::<Result<Vec<_>, _>>()?;
+            let subjects = self.resolve_subjects(policy)?;
             for service in allowed_services.iter().flatten() {
-                service_groups
-                    .entry(self.resolve_name("service", &services, service)?)
-                    .or_default()
-                    .extend(groups.clone());
+                let name = self.resolve_name("service", &services, service)?;
+                service_subjects.entry(name).or_default().extend(subjects.clone());
             }
             for site in sites.iter().flatten() {
-                site_groups.entry(self.resolve_name("site", &self.sites, site)?).or_default().extend(groups.clone());
+                let name = self.resolve_name("site", &self.sites, site)?;
+                site_subjects.entry(name).or_default().extend(subjects.clone());
             }
         }
         let mut claims = HostClaims::default();
         let declare_service = |entry: &ServiceEntry| {
             let (name, site) = (entry.name.get_ref(), self.resolve_name("site", &self.sites, &entry.site)?);
-            let groups =
-                service_groups.get(name).into_iter().chain(site_groups.get(&site)).flatten().cloned().collect();
-            Ok((name.clone(), ServiceDeclaration { service: entry.to_service(self, &mut claims)?, groups }))
+            let subjects =
+                service_subjects.get(name).into_iter().chain(site_subjects.get(&site)).flatten().cloned().collect();
+            Ok((name.clone(), ServiceDeclaration { service: entry.to_service(self, &mut claims)?, subjects }))
         };
         file.service.iter().map(declare_service).collect()
+    }
+
+    fn resolve_subjects(&self, policy: &Spanned<PolicyEntry>) -> Result<Vec<Subject>, Refusal> {
+        let PolicyEntry { groups, users, .. } = policy.get_ref();
+        if groups.is_none() && users.is_none() {
+            return Err(self.refuse_at(policy.span().start, "a policy needs `groups` or `users`".into()));
+        }
+        let resolve_group = |name| self.resolve_name("group", &self.groups, name).map(Subject::Group);
+        let users = users.iter().flatten().map(|name| Ok(Subject::User(name.get_ref().clone())));
+        groups.iter().flatten().map(resolve_group).chain(users).collect()
     }
 
     fn declare_names<'n>(

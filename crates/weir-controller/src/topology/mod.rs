@@ -3,7 +3,7 @@
 mod file;
 mod services;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use humantime::format_duration;
 use rand::RngExt;
@@ -12,6 +12,7 @@ use weir_directory::{Connector, Contents, GroupId, Name, Relay, Service, Table, 
 use weir_enrollment::api::Refusal;
 
 pub use file::RoamingTimeout;
+use file::Subject;
 pub(crate) use file::{Topology, check_addresses};
 
 use crate::{
@@ -59,12 +60,18 @@ impl Transaction<'_> {
         for name in topology.nodes.keys().filter(|name| Kind::find_in_topology(previous, name.as_str()).is_none()) {
             self.accounts.remove(name);
         }
-        let mut groups = BTreeMap::new();
-        for name in topology.groups.keys() {
-            let id = previous.groups.get(name.as_str()).copied().unwrap_or_else(|| self.allocate_group_id(&groups));
-            groups.insert(name.clone(), id);
-        }
-        replace_contents(&mut self.contents, topology, groups);
+        let mut subjects: BTreeSet<_> = topology.groups.keys().cloned().map(Subject::Group).collect();
+        subjects.extend(topology.services.values().flat_map(|service| &service.subjects).cloned());
+        let mut allocated = BTreeSet::new();
+        let assign_id = |subject: Subject| {
+            let previous_id = match &subject {
+                Subject::Group(name) => previous.groups.get(name.as_str()),
+                Subject::User(name) => previous.users.get(name.as_str()),
+            };
+            (subject, previous_id.copied().unwrap_or_else(|| self.allocate_group_id(&mut allocated)))
+        };
+        let ids = subjects.into_iter().map(assign_id).collect();
+        replace_contents(&mut self.contents, topology, ids);
         self.marks.topology_version = self.entry.version;
 
         let mut changes = compare_contents(previous, &self.contents);
@@ -113,12 +120,12 @@ impl Transaction<'_> {
 
     /// Ids are random, because a counter would repeat the ids that a restored database has forgotten. `allocated` has
     /// those of this write.
-    fn allocate_group_id(&self, allocated: &BTreeMap<Name, GroupId>) -> GroupId {
+    fn allocate_group_id(&self, allocated: &mut BTreeSet<GroupId>) -> GroupId {
         loop {
             let id = GroupId(rand::rng().random());
             if !UNKNOWN_GROUPS.contains(&id)
                 && !self.base.group_ids.contains(&id)
-                && allocated.values().all(|it| *it != id)
+                && allocated.insert(id)
             {
                 return id;
             }
@@ -136,7 +143,7 @@ fn find_removed_nodes(contents: &Contents, topology: &Topology<'_>) -> Vec<Name>
 }
 
 /// Enrolled relays and connectors keep their keys.
-fn replace_contents(contents: &mut Contents, topology: &Topology<'_>, groups: BTreeMap<Name, GroupId>) {
+fn replace_contents(contents: &mut Contents, topology: &Topology<'_>, ids: BTreeMap<Subject, GroupId>) {
     let relays = map_values(&topology.relays, |name, (region, addresses)| {
         let keys = contents.relays.get(name).and_then(|relay| relay.keys);
         Relay { region: region.clone(), addresses: addresses.clone(), keys }
@@ -150,11 +157,19 @@ fn replace_contents(contents: &mut Contents, topology: &Topology<'_>, groups: BT
     contents.regions.replace_all(map_values(&topology.regions, |_, _| ()));
     contents.sites.replace_all(map_values(&topology.sites, |_, _| ()));
     contents.services.replace_all(map_values(&topology.services, |_, declaration| Service {
-        allowed_groups: declaration.groups.iter().map(|group| groups[group]).collect(),
+        allowed_groups: declaration.subjects.iter().map(|subject| ids[subject]).collect(),
         ..declaration.service.clone()
     }));
     contents.set_roaming_timeout(topology.roaming_timeout);
+    let (mut groups, mut users) = (BTreeMap::new(), BTreeMap::new());
+    for (subject, id) in ids {
+        match subject {
+            Subject::Group(name) => groups.insert(name, id),
+            Subject::User(name) => users.insert(name, id),
+        };
+    }
     contents.groups.replace_all(groups);
+    contents.users.replace_all(users);
 }
 
 fn map_values<T, U>(map: &BTreeMap<Name, T>, map_value: impl Fn(&str, &T) -> U) -> BTreeMap<Name, U> {
@@ -192,6 +207,7 @@ pub(crate) fn describe_contents(contents: &Contents) -> BTreeMap<(&'static str, 
         table.iter().map(move |(name, value)| ((kind, name.clone()), describe_value(value)))
     }
     let group_names = GroupNames::new(contents);
+    let user_names: HashMap<_, _> = contents.users.iter().map(|(name, id)| (id, name)).collect();
     let describe_relay = |relay: &Relay| format!("region {}, addresses [{}]", relay.region, relay.addresses.join(" "));
     let describe_service = |service: &Service| {
         let groups = join_names(&group_names.get_names(&service.allowed_groups));
@@ -203,7 +219,9 @@ pub(crate) fn describe_contents(contents: &Contents) -> BTreeMap<(&'static str, 
             true => format!("port {}", service.port),
             false => format!("ports {}", format_port_ranges(&service.ports)),
         };
-        format!("site {}, {ports}{hosts}{}, groups [{groups}]", service.site, timeout.unwrap_or_default())
+        let users: Vec<_> = service.allowed_groups.iter().filter_map(|id| user_names.get(id).copied().cloned()).collect();
+        let users = if users.is_empty() { String::new() } else { format!(", users [{}]", join_names(&users)) };
+        format!("site {}, {ports}{hosts}{}, groups [{groups}]{users}", service.site, timeout.unwrap_or_default())
     };
     let describe_timeout = |timeout| {
         (("setting", "roaming_timeout".parse().expect("the key is a name")), format_duration(timeout).to_string())

@@ -100,3 +100,30 @@ async fn grant_outlasts_a_staff_list_and_ends_by_itself() {
     assert!(relay.is_authorized(&ada, "tickets"));
     assert_eq!(network.query_admin("audit ada --limit 1").await[0]["action"], "end-grant");
 }
+
+#[tokio::test]
+async fn policy_that_names_a_user_covers_only_that_user_and_survives_a_merge() {
+    let mut network = Network::start().await;
+    let mut relay = network.add_node("relay-0").await;
+    let (ada, bo) = (network.add_node("ada --group field").await, network.add_node("bo --group field").await);
+    network.run_admin("backup @backup.db").await.unwrap();
+    let format_topology = |fields: &str| format!("{TOPOLOGY}\n[[policy]]\nservices = [\"ssh\"]\n{fields}\n");
+    let error = network.apply_topology(&format_topology("")).await.unwrap_err();
+    assert!(error.contains("a policy needs `groups` or `users`"), "{error}");
+    let topology = format_topology(r#"users = ["Ada", "o'neil", "relay-0"]"#);
+    let output = network.apply_topology(&topology).await.unwrap();
+    assert!(output.contains("users [ada o'neil relay-0]"), "{output}");
+    let version = network.get_version().await;
+    network.apply_topology(&topology).await.unwrap();
+    assert_eq!(network.get_version().await, version);
+    let tablet = add_device(&network, "tablet", "").await;
+
+    restore_and_fork(&mut network, &mut relay, Some("backup.db")).await;
+    network.run_admin("set-groups bo --none").await.unwrap();
+    relay.synchronize_directory().await;
+    assert_eq!([&ada, &tablet, &bo, &relay].map(|node| relay.is_authorized(node, "ssh")), [true, true, false, false]);
+
+    network.apply_topology(&format_topology(r#"users = ["bo"]"#)).await.unwrap();
+    relay.synchronize_directory().await;
+    assert_eq!([&ada, &tablet, &bo].map(|node| relay.is_authorized(node, "ssh")), [false, false, true]);
+}

@@ -161,8 +161,8 @@ impl ConnectorSession {
         if destination.is_some_and(|destination| !directory.is_destination_of(destination, service)) {
             return Err(Reason::UnknownService);
         }
-        let groups = directory.get_groups(&self.signed_credential.credential);
-        let site = &directory.authorize(groups, service.as_str())?.site;
+        let groups = directory.get_policy_groups(&self.signed_credential.credential);
+        let site = &directory.authorize(&groups, service.as_str())?.site;
         let own_entry = directory.contents().connectors.get(self.shared.identity.name().as_str());
         if own_entry.is_some_and(|entry| entry.site == *site) { Ok(()) } else { Err(Reason::UnknownService) }
     }

@@ -228,7 +228,7 @@ impl Relay {
                 get_uptime(now),
                 &mut self.rng,
             );
-            gossip.groups = directory.get_groups(&signed.credential).to_vec();
+            gossip.groups = directory.get_policy_groups(&signed.credential).into_owned();
             gossip.unix_time = self.shared.unix_time();
             has_news = true;
         } else if state.is_peer_subscribed {

@@ -216,3 +216,24 @@ fn revoking_one_device_keeps_the_streams_of_the_other() {
     assert_echo(&mut first_stream, b"after the revocation");
     network.open_echo_stream(0);
 }
+
+#[test]
+fn policy_that_names_a_user_keeps_only_the_streams_of_that_user() {
+    let network = start_network(&["--relays=3", "--clients=2"]);
+    let mut streams = [0, 1].map(|index| network.open_echo_stream(index));
+    let allow_user = |name: &str| {
+        let policy = toml! { policy = [{ users = [name], services = ["echo"] }] };
+        network.wait_for_saved_directories(network.apply_topology(|topology| topology.extend(policy)));
+    };
+    allow_user("client-0");
+    assert_reset(&mut streams[1]);
+    assert_eq!(network.open_stream(1, "echo").err(), Some(NOT_ALLOWED));
+    assert_echo(&mut streams[0], b"named by the policy");
+    network.open_echo_stream(0);
+
+    allow_user("client-1");
+    assert_reset(&mut streams[0]);
+    network.wait_for_echo_stream(1);
+    let is_listed = || network.clients[1].get_status()["services"][0]["name"] == "echo";
+    wait_until("the client lists the service", is_listed);
+}

@@ -396,6 +396,6 @@ impl Node {
     }
 
     pub fn is_authorized(&self, client: &Node, service: &str) -> bool {
-        self.directory.authorize(self.directory.get_groups(client.identity.credential()), service).is_ok()
+        self.directory.authorize(&self.directory.get_policy_groups(client.identity.credential()), service).is_ok()
     }
 }
