@@ -4,6 +4,7 @@ use std::{
     fs,
     io::{self, Write},
     path::{Path, PathBuf},
+    time::SystemTime,
 };
 
 use serde::{Serialize, de::DeserializeOwned};
@@ -14,6 +15,10 @@ const MAGIC: &[u8; 4] = b"weir";
 const FORMAT_VERSION: u8 = 2;
 const IDENTITY_FILE: &str = "identity";
 const DIRECTORY_FILE: &str = "directory";
+/// The digest of the head in [`DIRECTORY_FILE`], and the changes since.
+const DELTA_FILE: &str = "directory-delta";
+/// The whole directory is saved again once it is less than this many times the size of the delta.
+const MIN_BASE_TO_DELTA_RATIO: u64 = 64;
 
 #[derive(Debug, thiserror::Error)]
 pub enum StoreError {
@@ -53,14 +58,25 @@ impl StateDirectory {
     pub fn load_directory(&self, identity: &Identity) -> Result<Option<Directory>, StoreError> {
         // A renewal can bring a longer key chain than the cached directory has, so only the root is required.
         let root = KeyChain::new(identity.chain.root());
-        self.load_update(DIRECTORY_FILE)?
-            .map(|update| Directory::apply_update(None, &root, identity.credential().role.into(), update))
-            .transpose()
-            .map_err(|error| StoreError::Directory { path: self.0.join(DIRECTORY_FILE), error })
+        let apply_update = |file_name, base: Option<&Directory>, update| {
+            Directory::apply_update(base, &root, identity.credential().role.into(), update)
+                .map_err(|error| StoreError::Directory { path: self.0.join(file_name), error })
+        };
+        // The delta is read first, so that a concurrent save cannot remove it after its base has been read.
+        let delta = self.load_file::<([u8; 32], Update)>(DELTA_FILE);
+        let Some(update) = self.load_update(DIRECTORY_FILE)? else { return Ok(None) };
+        let base = apply_update(DIRECTORY_FILE, None, update)?;
+        match delta?.filter(|(digest, _)| *digest == base.head().compute_digest()) {
+            Some((_, delta)) => apply_update(DELTA_FILE, Some(&base), delta).map(Some),
+            None => Ok(Some(base)),
+        }
     }
 
     pub fn save_directory(&self, directory: &Directory) -> Result<(), StoreError> {
-        self.save_file(DIRECTORY_FILE, &directory.create_update(0, Scope::Full))
+        self.save_file(DIRECTORY_FILE, &directory.create_update(0, Scope::Full))?;
+        // A delta that remains has another base's digest, and is ignored.
+        let _ = fs::remove_file(self.0.join(DELTA_FILE));
+        Ok(())
     }
 
     /// Like [`Self::save_directory`], but a relay's full disk does not keep the older directory, with which it would
@@ -119,6 +135,50 @@ impl StateDirectory {
     pub fn save_file(&self, file_name: &str, value: &impl Serialize) -> Result<(), StoreError> {
         let path = self.0.join(file_name);
         write_private_file(&path, &encode_file(value)).map_err(|error| StoreError::Io { path, error })
+    }
+}
+
+/// Saves successive versions of a directory, at a cost that follows the size of their changes.
+#[derive(Debug)]
+pub struct DirectoryWriter {
+    state_directory: StateDirectory,
+    role: Role,
+    /// What this writer last saved whole, with the file's size and modification time.
+    base: Option<(Directory, (u64, SystemTime))>,
+}
+
+impl DirectoryWriter {
+    pub fn new(state_directory: StateDirectory, role: Role) -> Self {
+        Self { state_directory, role, base: None }
+    }
+
+    /// Fails as [`StateDirectory::replace_directory`] does.
+    pub fn save_directory(&mut self, directory: &Directory) -> Result<(), StoreError> {
+        if self.save_delta(directory).is_none() {
+            self.base = None;
+            self.state_directory.replace_directory(directory, self.role)?;
+            self.base = self.read_base_metadata().map(|metadata| (directory.clone(), metadata));
+        }
+        Ok(())
+    }
+
+    /// Returns `None` if the whole directory must be saved.
+    fn save_delta(&self, directory: &Directory) -> Option<()> {
+        // A renewal also writes the file.
+        let (base, (base_size, _)) = self.base.as_ref().filter(|it| Some(it.1) == self.read_base_metadata())?;
+        let delta = directory.create_update(base.version(), Scope::Full);
+        let bytes = encode_file(&(base.head().compute_digest(), &delta));
+        if bytes.len() as u64 * MIN_BASE_TO_DELTA_RATIO > *base_size {
+            return None;
+        }
+        // No delta leads to a directory of another branch.
+        Directory::apply_update(Some(base), &base.head().chain, self.role.into(), delta).ok()?;
+        write_private_file(&self.state_directory.0.join(DELTA_FILE), &bytes).ok()
+    }
+
+    fn read_base_metadata(&self) -> Option<(u64, SystemTime)> {
+        let metadata = fs::metadata(self.state_directory.0.join(DIRECTORY_FILE)).ok()?;
+        Some((metadata.len(), metadata.modified().ok()?))
     }
 }
 

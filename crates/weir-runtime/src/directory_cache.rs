@@ -6,7 +6,7 @@ use std::{
 };
 
 use tokio::sync::watch;
-use weir_directory::{Directory, Role, StateDirectory, StoreError};
+use weir_directory::{Directory, DirectoryWriter, Role, StateDirectory, StoreError};
 
 /// How long a stalled disk may delay a revocation or an exit.
 const SAVE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -15,14 +15,14 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 #[derive(Clone)]
 pub(crate) struct DirectoryCache {
     pub state_directory: StateDirectory,
-    role: Role,
-    /// Locked during a write, so that an older version never replaces a newer one.
-    saved_version: Arc<Mutex<u64>>,
+    /// With the saved version. Locked during a write, so that an older version never replaces a newer one.
+    writer: Arc<Mutex<(DirectoryWriter, u64)>>,
 }
 
 impl DirectoryCache {
     pub fn new(state_directory: StateDirectory, role: Role, saved_version: u64) -> Self {
-        Self { state_directory, role, saved_version: Arc::new(Mutex::new(saved_version)) }
+        let writer = DirectoryWriter::new(state_directory.clone(), role);
+        Self { state_directory, writer: Arc::new(Mutex::new((writer, saved_version))) }
     }
 
     /// Saves each directory that is published, and repeats a failed write until it succeeds.
@@ -47,11 +47,11 @@ impl DirectoryCache {
     }
 
     async fn save(&self, directory: Arc<Directory>) -> Result<(), StoreError> {
-        let Self { state_directory, role, saved_version } = self.clone();
+        let writer = self.writer.clone();
         let write_file = move || {
-            let mut saved_version = saved_version.lock().unwrap_or_else(PoisonError::into_inner);
+            let (writer, saved_version) = &mut *writer.lock().unwrap_or_else(PoisonError::into_inner);
             if *saved_version < directory.version() {
-                state_directory.replace_directory(&directory, role)?;
+                writer.save_directory(&directory)?;
                 *saved_version = directory.version();
             }
             Ok(())

@@ -150,3 +150,47 @@ fn full_disk_keeps_no_older_directory() {
     state_directory.replace_directory(&larger, Role::Relay).unwrap_err();
     assert!(state_directory.load_directory(&identity).is_err());
 }
+
+#[test]
+fn small_change_to_a_large_directory_is_saved_as_a_delta() {
+    for (name, role) in [("relay-0", Role::Relay), ("ada", Role::Client)] {
+        let (parent, authority, mut contents) = (tempfile::tempdir().unwrap(), create_authority(), create_contents());
+        let (state_directory, identity) = (StateDirectory::new(parent.path()), create_identity(&authority, name, role));
+        let service = contents.services.get("ssh").unwrap().clone();
+        (0..4000).for_each(|index| contents.services.insert(parse_name(&format!("service-{index}")), service.clone()));
+        let mut signed = sign_contents(&authority, contents.clone(), 1);
+        let select_scope = |it: &Directory| apply_update(None, role.into(), it.create_update(0, role.into())).unwrap();
+        let (first, mut writer) = (select_scope(&signed), DirectoryWriter::new(state_directory.clone(), role));
+        let mut save_and_check = |signed: &Directory, has_delta: bool| {
+            let expected = select_scope(signed);
+            writer.save_directory(&expected).unwrap();
+            let actual = state_directory.load_directory(&identity).unwrap().unwrap();
+            assert_eq!((actual.head(), actual.contents()), (expected.head(), expected.contents()));
+            assert_eq!(parent.path().join("directory-delta").exists(), has_delta, "version {}", signed.version());
+        };
+        let mut remove_services = |range: std::ops::Range<u32>| {
+            let mut contents = signed.contents().clone();
+            range.for_each(|index| contents.services.remove(&parse_name(&format!("service-{index}"))));
+            signed = sign_contents(&authority, contents, signed.version() + 1);
+            signed.clone()
+        };
+        save_and_check(&first, false);
+        save_and_check(&remove_services(0..1), true);
+        save_and_check(&remove_services(1..2), true);
+        let stale_delta = fs::read(parent.path().join("directory-delta")).unwrap();
+        save_and_check(&remove_services(2..500), false);
+
+        // A crash can leave the delta of the previous base.
+        fs::write(parent.path().join("directory-delta"), stale_delta).unwrap();
+        assert_eq!(state_directory.load_directory(&identity).unwrap().unwrap().version(), 4);
+        fs::write(parent.path().join("directory-delta"), "damaged").unwrap();
+        state_directory.load_directory(&identity).unwrap_err();
+
+        // Another writer replaces the base, and then another branch replaces the directory.
+        state_directory.save_directory(&first).unwrap();
+        save_and_check(&remove_services(500..501), false);
+        let mut fork = first.contents().clone();
+        fork.services.remove(&parse_name("ssh"));
+        save_and_check(&sign_contents(&authority, fork, 9), false);
+    }
+}
