@@ -123,10 +123,7 @@ impl Transaction<'_> {
     fn allocate_group_id(&self, allocated: &mut BTreeSet<GroupId>) -> GroupId {
         loop {
             let id = GroupId(rand::rng().random());
-            if !UNKNOWN_GROUPS.contains(&id)
-                && !self.base.group_ids.contains(&id)
-                && allocated.insert(id)
-            {
+            if !UNKNOWN_GROUPS.contains(&id) && !self.base.group_ids.contains(&id) && allocated.insert(id) {
                 return id;
             }
         }
@@ -219,7 +216,8 @@ pub(crate) fn describe_contents(contents: &Contents) -> BTreeMap<(&'static str, 
             true => format!("port {}", service.port),
             false => format!("ports {}", format_port_ranges(&service.ports)),
         };
-        let users: Vec<_> = service.allowed_groups.iter().filter_map(|id| user_names.get(id).copied().cloned()).collect();
+        let users: Vec<_> =
+            service.allowed_groups.iter().filter_map(|id| user_names.get(id).copied().cloned()).collect();
         let users = if users.is_empty() { String::new() } else { format!(", users [{}]", join_names(&users)) };
         format!("site {}, {ports}{hosts}{}, groups [{groups}]{users}", service.site, timeout.unwrap_or_default())
     };
