@@ -2,7 +2,7 @@
 
 use std::{
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
@@ -137,24 +137,25 @@ async fn replica_starts_beside_one_that_froze_in_its_migration() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn enrollments_and_revocations_do_not_send_the_whole_directory_over_the_link() {
-    const UNCHANGED_NAME: &str = "name-100-with-a-suffix";
+    // Bytes of the large entry's ciphertext. Its names are no marker: the audit table gets them at any later time.
+    let marker = Arc::new(OnceLock::<Vec<u8>>::new());
     let (address, listener) = (reserve_address(), TcpListener::bind(reserve_address()).await.unwrap());
     let (_database, url) =
         (PostgreSql::start(address), format!("postgres://weir@{}/postgres", listener.local_addr().unwrap()));
     let transfer_count = Arc::new(AtomicUsize::new(0));
-    let (count, mut proxy) = (transfer_count.clone(), JoinSet::new());
+    let (count, proxy_marker, mut proxy) = (transfer_count.clone(), marker.clone(), JoinSet::new());
     proxy.spawn(async move {
         let mut tasks = JoinSet::new();
         while let Ok((near, _)) = listener.accept().await {
             let (near, far) = (near.into_split(), TcpStream::connect(address).await.unwrap().into_split());
             for (mut reader, mut writer, count) in [(near.0, far.1, count.clone()), (far.0, near.1, count.clone())] {
+                let marker = proxy_marker.clone();
                 tasks.spawn(async move {
                     let mut buffer = vec![0; 1 << 16];
                     while let Ok(length @ 1..) = reader.read(&mut buffer).await {
-                        count.fetch_add(
-                            String::from_utf8_lossy(&buffer[..length]).matches(UNCHANGED_NAME).count(),
-                            Relaxed,
-                        );
+                        let is_present =
+                            |marker: &Vec<u8>| buffer[..length].windows(marker.len()).any(|it| it == marker);
+                        count.fetch_add(marker.get().is_some_and(is_present).into(), Relaxed);
                         let _ = writer.write_all(&buffer[..length]).await;
                     }
                 });
@@ -169,7 +170,12 @@ async fn enrollments_and_revocations_do_not_send_the_whole_directory_over_the_li
         context.admin.controllers = vec![address.to_string()];
         network.run_admin_as(context, "nodes").await.unwrap();
     }
-    assert!(transfer_count.swap(0, Relaxed) > 0);
+    let read_copy =
+        |index| std::fs::read(network.get_path(&format!("replica-{index}/control-log"))).unwrap_or_default();
+    let is_copied = async || [0, 1].iter().all(|index| read_copy(*index).len() > names.concat().len() * 2);
+    wait_until("each replica has copied the large entry", is_copied).await;
+    let copy = read_copy(0);
+    marker.set(copy[copy.len() / 2..][..16].to_vec()).unwrap();
     for (name, context) in ["ada", "bo", "zed"].into_iter().zip(contexts.iter().cycle()) {
         network.add_node(name).await;
         network.run_admin_as(context, &format!("revoke {name}")).await.unwrap();
@@ -180,4 +186,5 @@ async fn enrollments_and_revocations_do_not_send_the_whole_directory_over_the_li
     network.stop_replica(0).await;
     network.start_replica(0).await;
     assert_eq!(network.get_state("zed").await, "revoked");
+    assert!(transfer_count.load(Relaxed) > 0);
 }
