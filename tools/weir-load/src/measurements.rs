@@ -45,6 +45,10 @@ pub enum StreamClass {
     EmptyCircuit,
     /// A probe's counterpart over plain TCP forwarders on the same hosts.
     Control,
+    SmallWriter,
+    Desktop,
+    /// One stream of a page load.
+    Page,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -127,12 +131,18 @@ pub struct Second {
     pub ready_open_excess: Histogram,
     pub other_open_time: Histogram,
     pub request_time: Histogram,
+    /// From the time at which a video's frame or a small write was due until its last byte arrived.
+    pub frame_delay: Histogram,
+    pub small_write_delay: Histogram,
+    /// From a desktop's input to the last byte of its screen update.
+    pub screen_update_time: Histogram,
+    pub page_time: Histogram,
     /// 1,000 times the RTT of a new stream's path over that of the best path.
     pub path_stretch: Histogram,
 }
 
 impl Second {
-    fn list_histograms(&mut self) -> [(&'static str, &mut Histogram); 12] {
+    fn list_histograms(&mut self) -> [(&'static str, &mut Histogram); 16] {
         [
             ("round_trip_ms", &mut self.round_trip),
             ("added_ms", &mut self.added),
@@ -145,6 +155,10 @@ impl Second {
             ("ready_open_excess_ms", &mut self.ready_open_excess),
             ("other_open_ms", &mut self.other_open_time),
             ("request_ms", &mut self.request_time),
+            ("frame_ms", &mut self.frame_delay),
+            ("small_write_ms", &mut self.small_write_delay),
+            ("screen_update_ms", &mut self.screen_update_time),
+            ("page_ms", &mut self.page_time),
             ("path_stretch", &mut self.path_stretch),
         ]
     }

@@ -4,6 +4,7 @@
 //! with an end record. A record starts with the complement of the payload byte expected at its offset, so payload
 //! needs no framing, and its checksum covers that offset, so a gap before a record is detected too.
 
+use std::collections::VecDeque;
 use std::io::IoSlice;
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -12,12 +13,14 @@ use weir_sim::payload::{Payload, hash_pair};
 
 use crate::history::Side;
 
-pub(crate) const HEADER_SIZE: usize = 80;
+pub(crate) const HEADER_SIZE: usize = 112;
 pub(crate) const UNLIMITED: u64 = u64::MAX;
-const MAGIC: u64 = u64::from_be_bytes(*b"WEIRLD01");
+pub(crate) const MIN_FRAME_INTERVAL: Duration = Duration::from_millis(1);
+const MAGIC: u64 = u64::from_be_bytes(*b"WEIRLD02");
 const HOP_PREFIX: &str = "WEIRHOP ";
 const RECORD_SIZE: usize = 16;
-/// The value of the end record. Any other value is a progress record: the upload payload verified so far.
+/// The value of the end record. Any other value is a progress record: the upload payload verified so far, or on a
+/// stream of [`Frames`] a Unix time in microseconds.
 const END_VALUE: u64 = u64::MAX;
 
 /// Tells the service what to do on one stream.
@@ -28,26 +31,59 @@ pub(crate) struct Header {
     /// The service sends `reply_size` bytes for every `request_size` bytes. With 0 it sends progress records instead.
     pub request_size: u64,
     pub reply_size: u64,
+    /// Each reply but the first is larger by up to this much.
+    pub reply_size_range: u64,
     /// Bytes that the service sends unprompted.
     pub download_size: u64,
-    /// If nonzero, the service also sends this many bytes every `frame_interval`.
-    pub frame_size: u64,
-    pub frame_interval: Duration,
+    pub frames: Option<Frames>,
     /// How long the service waits before it reads past the header.
     pub service_stall: Duration,
 }
 
+/// Writes at a fixed interval. The service reports when its first one was due, or when each of the generator's arrived.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(crate) struct Frames {
+    pub size: u64,
+    /// The first of every `key_period` frames is larger by `key_excess`.
+    pub key_excess: u64,
+    pub key_period: u64,
+    pub interval: Duration,
+    pub is_upload: bool,
+}
+
+impl Frames {
+    /// Returns the total size of the first `frame_count` frames.
+    pub fn count_bytes(&self, frame_count: u64) -> u64 {
+        let key_bytes = frame_count.div_ceil(self.key_period.max(1)).saturating_mul(self.key_excess);
+        frame_count.saturating_mul(self.size).saturating_add(key_bytes)
+    }
+
+    pub fn get_size(&self, index: u64) -> u64 {
+        self.count_bytes(index + 1) - self.count_bytes(index)
+    }
+}
+
 impl Header {
+    pub fn get_reply_size(&self, index: u64) -> u64 {
+        let excess = hash_pair(self.payload_seed, index).checked_rem(self.reply_size_range).filter(|_| index > 0);
+        self.reply_size.saturating_add(excess.unwrap_or(0))
+    }
+
     pub fn encode(&self) -> Vec<u8> {
+        let frames = self.frames.unwrap_or_default();
         let words = [
             MAGIC,
             self.stream_id,
             self.payload_seed,
             self.request_size,
             self.reply_size,
+            self.reply_size_range,
             self.download_size,
-            self.frame_size,
-            self.frame_interval.as_micros() as u64,
+            frames.size,
+            frames.key_excess,
+            frames.key_period,
+            frames.interval.as_micros() as u64,
+            frames.is_upload.into(),
             self.service_stall.as_micros() as u64,
         ];
         let checksum = words.into_iter().fold(0, hash_pair);
@@ -62,10 +98,16 @@ impl Header {
             payload_seed: read_word(2),
             request_size: read_word(3),
             reply_size: read_word(4),
-            download_size: read_word(5),
-            frame_size: read_word(6),
-            frame_interval: Duration::from_micros(read_word(7)),
-            service_stall: Duration::from_micros(read_word(8)),
+            reply_size_range: read_word(5),
+            download_size: read_word(6),
+            frames: (read_word(7) > 0).then(|| Frames {
+                size: read_word(7),
+                key_excess: read_word(8),
+                key_period: read_word(9),
+                interval: Duration::from_micros(read_word(10)),
+                is_upload: read_word(11) == 1,
+            }),
+            service_stall: Duration::from_micros(read_word(12)),
         };
         (header.encode() == bytes).then_some(header)
     }
@@ -93,10 +135,10 @@ impl Cursor {
         Self { key, payload: Payload::new(key), offset }
     }
 
-    fn encode_record(&self, value: u64) -> [u8; RECORD_SIZE] {
-        let checksum = hash_pair(hash_pair(self.key, self.offset), value);
+    fn encode_record(&self, offset: u64, value: u64) -> [u8; RECORD_SIZE] {
+        let checksum = hash_pair(hash_pair(self.key, offset), value);
         let mut record = (u128::from(checksum) << 64 | u128::from(value)).to_be_bytes();
-        record[0] = !self.payload.get_slice(self.offset, 1)[0];
+        record[0] = !self.payload.get_slice(offset, 1)[0];
         record
     }
 }
@@ -106,7 +148,8 @@ pub(crate) struct Encoder {
     cursor: Cursor,
     /// The unsent part of the header or of a record. It precedes any queued payload.
     prefix: Vec<u8>,
-    progress: Option<u64>,
+    /// The values of the records that precede the next payload.
+    records: VecDeque<u64>,
     queued_bytes: u64,
     is_end_queued: bool,
     is_end_encoded: bool,
@@ -117,7 +160,7 @@ impl Encoder {
         Self {
             cursor: Cursor::new(header, side, 0),
             prefix: if side == Side::Generator { header.encode() } else { Vec::new() },
-            progress: None,
+            records: VecDeque::new(),
             queued_bytes: 0,
             is_end_queued: false,
             is_end_encoded: false,
@@ -130,9 +173,16 @@ impl Encoder {
         }
     }
 
+    /// Replaces an unsent progress record.
     pub fn queue_progress(&mut self, verified_bytes: u64) {
         if !self.is_end_queued {
-            self.progress = Some(verified_bytes);
+            self.records = [verified_bytes].into();
+        }
+    }
+
+    pub fn queue_times(&mut self, unix_times: impl IntoIterator<Item = Duration>) {
+        if !self.is_end_queued {
+            self.records.extend(unix_times.into_iter().map(|time| time.as_micros() as u64));
         }
     }
 
@@ -145,10 +195,13 @@ impl Encoder {
     /// Returns the next bytes to write, or `None` if nothing is queued.
     pub fn get_output(&mut self) -> Option<[IoSlice<'_>; 2]> {
         if self.prefix.is_empty() {
-            if let Some(value) = self.progress.take() {
-                self.prefix.extend(self.cursor.encode_record(value));
+            if !self.records.is_empty() {
+                for value in self.records.drain(..) {
+                    let offset = self.cursor.offset + self.prefix.len() as u64;
+                    self.prefix.extend(self.cursor.encode_record(offset, value));
+                }
             } else if self.is_end_queued && !self.is_end_encoded {
-                self.prefix.extend(self.cursor.encode_record(END_VALUE));
+                self.prefix.extend(self.cursor.encode_record(self.cursor.offset, END_VALUE));
                 self.is_end_encoded = true;
             } else if self.queued_bytes == 0 {
                 return None;
@@ -186,6 +239,8 @@ pub(crate) struct Decoder {
     pub payload_bytes: u64,
     /// The value of the latest progress record.
     pub progress: u64,
+    /// On a stream of frames, the Unix times that the caller has not taken.
+    pub times: Option<Vec<Duration>>,
     pub is_complete: bool,
 }
 
@@ -196,7 +251,8 @@ impl Decoder {
             Side::Generator => Cursor::new(header, Side::Service, 0),
             Side::Service => Cursor::new(header, Side::Generator, HEADER_SIZE as u64),
         };
-        Self { cursor, partial_record: Vec::new(), payload_bytes: 0, progress: 0, is_complete: false }
+        let times = header.frames.map(|_| Vec::new());
+        Self { cursor, partial_record: Vec::new(), payload_bytes: 0, progress: 0, times, is_complete: false }
     }
 
     pub fn verify_bytes(&mut self, mut bytes: &[u8]) -> Result<(), Mismatch> {
@@ -211,7 +267,7 @@ impl Decoder {
                 bytes = &bytes[count..];
                 match bytes.first() {
                     None => break,
-                    Some(&marker) if marker == self.cursor.encode_record(0)[0] => {}
+                    Some(&marker) if marker == self.cursor.encode_record(self.cursor.offset, 0)[0] => {}
                     Some(_) => return Err(Mismatch),
                 }
             }
@@ -228,13 +284,14 @@ impl Decoder {
 
     fn verify_record(&mut self, record: [u8; RECORD_SIZE]) -> Result<(), Mismatch> {
         let value = u128::from_be_bytes(record) as u64;
-        if record != self.cursor.encode_record(value) {
+        if record != self.cursor.encode_record(self.cursor.offset, value) {
             return Err(Mismatch);
         }
         self.cursor.offset += RECORD_SIZE as u64;
-        match value {
-            END_VALUE => self.is_complete = true,
-            _ => self.progress = value,
+        match (value, &mut self.times) {
+            (END_VALUE, _) => self.is_complete = true,
+            (_, Some(times)) => times.push(Duration::from_micros(value)),
+            (_, None) => self.progress = value,
         }
         Ok(())
     }
@@ -250,7 +307,14 @@ mod tests {
     use super::*;
 
     fn create_header(payload_seed: u64) -> Header {
-        Header { stream_id: 7, payload_seed, reply_size: 3, service_stall: Duration::from_secs(2), ..Header::default() }
+        Header {
+            stream_id: 7,
+            payload_seed,
+            reply_size: 3,
+            reply_size_range: 9,
+            service_stall: Duration::from_secs(2),
+            ..Header::default()
+        }
     }
 
     /// Encodes a download of two halves around a progress record, in writes of at most `write_size` bytes.
@@ -290,6 +354,21 @@ mod tests {
             altered[index] ^= 1;
             assert_eq!(Header::decode(&altered), None, "byte {index}");
         }
+    }
+
+    #[test]
+    fn every_time_on_a_stream_of_frames_arrives() {
+        let frames =
+            Frames { size: 10, key_excess: 5, key_period: 3, interval: Duration::from_millis(4), is_upload: true };
+        assert_eq!([0, 1, 2, 3].map(|index| frames.get_size(index)), [15, 10, 10, 15]);
+        let header = Header { frames: Some(frames), ..create_header(1) };
+        assert_eq!(Header::decode(&header.encode().try_into().unwrap()), Some(header));
+        let (mut encoder, mut decoder) = (Encoder::new(&header, Side::Service), Decoder::new(&header, Side::Generator));
+        let times = [3, 1, 4].map(Duration::from_secs);
+        encoder.queue_times(times);
+        encoder.queue_payload(20);
+        encoder.get_output().unwrap().iter().for_each(|bytes| decoder.verify_bytes(bytes).unwrap());
+        assert_eq!((decoder.times, decoder.payload_bytes), (Some(times.into()), 20));
     }
 
     #[test]

@@ -66,6 +66,15 @@ impl Report {
             insert_figure("request_p99_ms", requests.completion_time.get_percentile_ms(99.0));
             insert_figure("request_first_byte_p99_ms", requests.time_to_first_byte.get_percentile_ms(99.0));
         }
+        for (name, histogram) in [
+            ("frame", &total.frame_delay),
+            ("small_write", &total.small_write_delay),
+            ("screen_update", &total.screen_update_time),
+            ("page", &total.page_time),
+        ] {
+            insert_figure(&format!("{name}_p50_ms"), histogram.get_percentile_ms(50.0));
+            insert_figure(&format!("{name}_p99_ms"), histogram.get_percentile_ms(99.0));
+        }
         let select_nodes = |role| nodes.iter().filter(move |node| node.role == role);
         let sum_cpu_seconds =
             |role| select_nodes(role).map(|node| node.cpu_seconds).sum::<Option<f64>>().filter(|&sum| sum > 0.0);

@@ -15,13 +15,15 @@ use crate::channel::{Channel, Event};
 use crate::dial::Transport;
 use crate::dial::chunked::{ChunkedStream, REQUEST_START, RESPONSE_HEAD};
 use crate::executor::Executor;
+use crate::generator::get_unix_time;
 use crate::history::{Ending, Recorder, Side};
-use crate::protocol::{HEADER_SIZE, Header, decode_hop};
+use crate::protocol::{HEADER_SIZE, Header, MIN_FRAME_INTERVAL, decode_hop};
 use crate::{Error, History};
 
 /// The minimum time between progress records, which bounds the reverse traffic that an upload causes.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(10);
-const MIN_FRAME_INTERVAL: Duration = Duration::from_millis(1);
+/// The same for the arrival times of frames.
+const ARRIVAL_REPORT_INTERVAL: Duration = Duration::from_secs(1);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(10);
 const MAX_INTERACTIVE_SIZE: u64 = 1024;
 
@@ -165,7 +167,7 @@ async fn dispatch_connection(
         return Ok(());
     }
     let Some(header) = decode_header(bytes, &mut stream, &mut recorder) else { return Ok(()) };
-    if header.request_size > 0 && header.request_size.max(header.reply_size) <= MAX_INTERACTIVE_SIZE {
+    if header.request_size > 0 && header.request_size.max(header.get_reply_size(1)) <= MAX_INTERACTIVE_SIZE {
         serve_stream(stream, header, recorder).await;
     } else {
         bulk_runtime.spawn(serve_stream(move_stream(stream, &bulk_runtime)?, header, recorder));
@@ -215,29 +217,42 @@ async fn serve_stream(stream: impl Transport + 'static, header: Header, recorder
     channel.encoder.queue_payload(header.download_size);
     channel.set_stalled(!header.service_stall.is_zero());
     let mut stall_timer = pin!(sleep(header.service_stall));
-    let mut frame_timer = interval(header.frame_interval.max(MIN_FRAME_INTERVAL));
-    let mut progress_timer = interval(PROGRESS_INTERVAL);
+    let (upload, download) = (header.frames.filter(|it| it.is_upload), header.frames.filter(|it| !it.is_upload));
+    let mut frame_timer = interval(header.frames.unwrap_or_default().interval.max(MIN_FRAME_INTERVAL));
+    channel.encoder.queue_times(download.map(|_| get_unix_time()));
+    let mut progress_timer = interval(if upload.is_some() { ARRIVAL_REPORT_INTERVAL } else { PROGRESS_INTERVAL });
     progress_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    let (mut reply_count, mut reported_bytes) = (0, 0);
+    let (mut reply_count, mut reported_bytes, mut frame_count, mut arrival_times) = (0, 0, 0, Vec::new());
+    let report_progress = |channel: &mut Channel, arrival_times: &mut Vec<Duration>| match upload {
+        Some(_) => channel.encoder.queue_times(arrival_times.drain(..)),
+        None => channel.encoder.queue_progress(channel.decoder.payload_bytes),
+    };
     loop {
         let verified_bytes = channel.decoder.payload_bytes;
-        if let Some(request_count) = verified_bytes.checked_div(header.request_size) {
-            channel.encoder.queue_payload((request_count - reply_count).saturating_mul(header.reply_size));
-            reply_count = request_count;
+        while verified_bytes.checked_div(header.request_size).is_some_and(|request_count| reply_count < request_count) {
+            channel.encoder.queue_payload(header.get_reply_size(reply_count));
+            reply_count += 1;
+        }
+        while upload.is_some_and(|frames| frames.count_bytes(frame_count + 1) <= verified_bytes) {
+            arrival_times.push(get_unix_time());
+            frame_count += 1;
         }
         let is_progress_due = header.request_size == 0 && verified_bytes > reported_bytes;
         if channel.decoder.is_complete {
             if is_progress_due {
-                channel.encoder.queue_progress(verified_bytes);
+                report_progress(&mut channel, &mut arrival_times);
             }
             channel.encoder.queue_end();
         }
         tokio::select! {
             biased;
             () = &mut stall_timer, if channel.is_stalled() => channel.set_stalled(false),
-            _ = frame_timer.tick(), if header.frame_size > 0 => channel.encoder.queue_payload(header.frame_size),
+            _ = frame_timer.tick(), if download.is_some() => {
+                channel.encoder.queue_payload(download.map_or(0, |frames| frames.get_size(frame_count)));
+                frame_count += 1;
+            }
             _ = progress_timer.tick(), if is_progress_due => {
-                channel.encoder.queue_progress(verified_bytes);
+                report_progress(&mut channel, &mut arrival_times);
                 reported_bytes = verified_bytes;
             }
             event = channel.next_event() => if event != Event::Data {

@@ -8,6 +8,10 @@ use clap::Parser;
 use humantime::parse_duration;
 
 use crate::Error;
+use crate::protocol::{Frames, MIN_FRAME_INTERVAL};
+
+const FRAMES_PER_SECOND: u32 = 25;
+const KEY_FRAME_SECONDS: u32 = 2;
 
 /// The traffic of one run. Probes and idle streams span all phases; all other traffic is in the loaded phase only.
 /// In a deployment, counts and rates are totals, and each process generates its clients' share.
@@ -111,12 +115,39 @@ pub struct Workload {
     /// Rate in Mbit/s at which the application reads or writes one transfer [default: unlimited]
     #[arg(long)]
     pub transfer_mbit_s: Option<f64>,
-    /// Downloads paced at 25 frames per second
+    /// Streams of 25 frames per second, whose encoder neither adapts nor drops frames
     #[arg(long, default_value_t = 0)]
     pub videos: usize,
     /// Bit rate of a video in kbit/s
     #[arg(long, default_value_t = 2000)]
     pub video_kbit_s: u32,
+    /// Size of a video's key frame, which comes every 2 s and counts towards the bit rate [default: no key frames]
+    #[arg(long)]
+    pub key_frame_size: Option<ByteSize>,
+    /// Streams that write a few bytes at a fixed interval
+    #[arg(long, default_value_t = 0)]
+    pub small_writers: usize,
+    /// Size of one such write
+    #[arg(long, default_value = "40")]
+    pub small_write_size: ByteSize,
+    /// Time between two such writes
+    #[arg(long, default_value = "20ms", value_parser = parse_duration)]
+    pub small_write_interval: Duration,
+    /// Send videos and small writes from the clients to the service
+    #[arg(long, default_value = "false", default_missing_value = "true", num_args = 0..=1)]
+    pub upload_frames: bool,
+    /// Remote desktops, which answer each input with a screen update of 5 to 50 kB
+    #[arg(long, default_value_t = 0)]
+    pub desktops: usize,
+    /// Mean time between the inputs of one desktop
+    #[arg(long, default_value = "500ms", value_parser = parse_duration)]
+    pub input_interval: Duration,
+    /// Browsers, which each load one page of about 2 MB after another, over six new streams
+    #[arg(long, default_value_t = 0)]
+    pub browsers: usize,
+    /// Time between the end of a page load and the start of the next
+    #[arg(long, default_value = "3s", value_parser = parse_duration)]
+    pub page_gap: Duration,
     /// Streams that make one round trip and then stay open and silent
     #[arg(long, default_value_t = 0)]
     pub idle: usize,
@@ -148,6 +179,19 @@ impl Workload {
         Self::try_parse_from(arguments.split_whitespace()).map_err(|error| Error::InvalidArgument(error.to_string()))
     }
 
+    /// Returns `None` if the bit rate leaves no byte for a frame, or makes it larger than a key frame.
+    pub(crate) fn get_video_frames(&self) -> Option<Frames> {
+        let key_period = u64::from(KEY_FRAME_SECONDS * FRAMES_PER_SECOND);
+        let period_bytes = u64::from(self.video_kbit_s) * 125 * u64::from(KEY_FRAME_SECONDS);
+        let key_size = self.key_frame_size.map_or(period_bytes / key_period, |size| size.0);
+        let size = match self.key_frame_size {
+            Some(_) => period_bytes.checked_sub(key_size)? / (key_period - 1),
+            None => key_size,
+        };
+        let (key_excess, interval) = (key_size.checked_sub(size)?, Duration::from_secs(1) / FRAMES_PER_SECOND);
+        (size > 0).then_some(Frames { size, key_excess, key_period, interval, is_upload: self.upload_frames })
+    }
+
     pub(crate) fn validate(&self, client_count: usize) -> Result<(), Error> {
         let require = |condition: bool, message: String| condition.then_some(()).ok_or(Error::InvalidArgument(message));
         for (option, list) in [("--probe-clients", &self.probe_clients), ("--bulk-clients", &self.bulk_clients)] {
@@ -165,6 +209,8 @@ impl Workload {
             ("--sites-per-client", self.sites_per_client as f64),
             ("--probe-interval", self.probe_interval.as_secs_f64()),
             ("--probe-size", self.probe_size.0 as f64),
+            ("--small-write-size", self.small_write_size.0 as f64),
+            ("--input-interval", self.input_interval.as_secs_f64()),
             ("--request-size", self.request_size.0 as f64),
             ("--reply-size", self.reply_size.map_or(1.0, |size| size.0 as f64)),
             ("--max-transfer-size", self.max_transfer_size.0 as f64),
@@ -172,6 +218,14 @@ impl Workload {
         ] {
             require(value > 0.0, format!("{option} must be above 0, not {value}"))?;
         }
+        require(
+            self.small_write_interval >= MIN_FRAME_INTERVAL,
+            format!("--small-write-interval must be at least 1ms, not {:?}", self.small_write_interval),
+        )?;
+        require(
+            self.videos == 0 || self.get_video_frames().is_some(),
+            format!("--key-frame-size must be between one frame and 2 s of --video-kbit-s {}", self.video_kbit_s),
+        )?;
         require(
             self.warmup.is_zero() || self.warmup < self.loaded,
             format!("--warmup {:?} must be shorter than --loaded {:?}", self.warmup, self.loaded),

@@ -1,5 +1,7 @@
 //! Runs a workload: the ramp, the unloaded phase, the loaded phase, and the drain.
 
+mod frame_meter;
+mod pages;
 mod stream;
 pub(crate) mod traffic;
 
@@ -199,16 +201,23 @@ impl Generator {
             (StreamClass::Stalled, workload.stalled),
             (StreamClass::Bulk, workload.bulk),
             (StreamClass::Video, workload.videos),
+            (StreamClass::SmallWriter, workload.small_writers),
+            (StreamClass::Desktop, workload.desktops),
         ] {
             let mut random = self.planner.create_random(class, 1);
             for mut plan in self.planner.plan_streams(class, self.count_share(total)) {
-                let delay = load_ramp.mul_f64(random.random());
+                // Writers that started together would share their packets.
+                let phase = plan.header.frames.map_or(Duration::ZERO, |frames| frames.interval);
+                let delay = load_ramp.max(phase).mul_f64(random.random());
                 plan.header.service_stall = plan.header.service_stall.saturating_sub(delay);
                 self.spawn_stream(plan, start + delay, None);
             }
         }
         for index in 0..self.count_share(workload.open_loops) {
             self.tasks.spawn(self.clone().run_open_loop(index));
+        }
+        for index in 0..self.count_share(workload.browsers) {
+            self.tasks.spawn(self.clone().run_browser(index));
         }
         let slots = Arc::new(Semaphore::new(SETUP_CONCURRENCY as usize));
         for plan in self.planner.plan_streams(StreamClass::EmptyCircuit, self.count_share(workload.empty_circuits)) {

@@ -15,6 +15,7 @@ use weir_directory::path::Path;
 use weir_endpoint::ReportKind;
 
 use super::Generator;
+use super::frame_meter::FrameMeter;
 use super::traffic::StreamPlan;
 use crate::channel::{Channel, Event};
 use crate::dial::{Reports, Transport, connect_through_forwarders};
@@ -39,9 +40,12 @@ pub(super) async fn run_stream(
 ) -> bool {
     use StreamClass::*;
     let (generator, plan) = (&generator, &plan);
-    let mut keystrokes =
-        Keystrokes { random: SmallRng::seed_from_u64(plan.header.payload_seed), next_at: None, log: Vec::new() };
-    let is_reopened = generator.workload.reopen && matches!(plan.class, Probe | Idle | Bulk | Stalled | Video);
+    let mean_interval =
+        if plan.class == Desktop { generator.workload.input_interval } else { generator.workload.probe_interval };
+    let random = SmallRng::seed_from_u64(plan.header.payload_seed);
+    let mut keystrokes = Keystrokes { random, mean_interval, next_at: None, log: Vec::new() };
+    let is_reopened = generator.workload.reopen
+        && matches!(plan.class, Probe | Idle | Bulk | Stalled | Video | SmallWriter | Desktop);
     if start > Instant::now() {
         sleep_until(start).await;
     }
@@ -74,6 +78,7 @@ enum Outcome {
 /// A stream's keystrokes. Their schedule is independent of replies, and continues while the stream is closed.
 struct Keystrokes {
     random: SmallRng,
+    mean_interval: Duration,
     next_at: Option<Instant>,
     log: Vec<Keystroke>,
 }
@@ -105,6 +110,9 @@ struct State {
     /// For each unanswered request, its scheduled time and the start of its round trip.
     pending: VecDeque<(Instant, Instant)>,
     reply_count: u64,
+    /// The total size of those replies.
+    reply_bytes: u64,
+    frame_meter: Option<FrameMeter>,
     verified_bytes: ByteCounts,
     window_bytes: ByteCounts,
     /// Since when data has been due without any arriving. `None` until the first byte.
@@ -187,11 +195,14 @@ impl Stream<'_> {
             let seconds = (now - opened_at + THROTTLE_INTERVAL).as_secs_f64();
             throttle_mbit_s.map_or(u64::MAX, |mbit_s| (mbit_s * 1e6 / 8.0 * seconds) as u64)
         };
-        // The time of the next keystroke, or of a throttled transfer's next step.
+        self.state.frame_meter = header.frames.map(|frames| FrameMeter::new(plan.class, frames, opened_at));
+        // The time of the next keystroke or frame, or of a throttled transfer's next step.
         let mut step_at = throttle_mbit_s.map(|_| opened_at + THROTTLE_INTERVAL);
-        if matches!(plan.class, StreamClass::Probe | StreamClass::Control) {
+        if header.frames.is_some_and(|frames| frames.is_upload) {
+            step_at = Some(opened_at);
+        } else if matches!(plan.class, StreamClass::Probe | StreamClass::Control | StreamClass::Desktop) {
             self.keystrokes.skip_keystrokes(generator);
-            step_at = self.keystrokes.next_at.or_else(|| self.keystrokes.schedule_keystroke(generator, opened_at));
+            step_at = self.keystrokes.next_at.or_else(|| self.keystrokes.schedule_keystroke(opened_at));
         }
         let mut queued_bytes = plan.upload_size.min(get_allowance(opened_at));
         channel.encoder.queue_payload(queued_bytes);
@@ -236,6 +247,9 @@ impl Stream<'_> {
                     } else if wake_at == end_at {
                         (is_ending, step_at, deadline) = (true, None, Some(now + workload.timeout));
                         self.keystrokes.next_at = None;
+                        self.state.frame_meter.iter_mut().for_each(|meter| meter.stop(now));
+                    } else if let Some(meter) = &mut self.state.frame_meter {
+                        step_at = Some(meter.send_frame(&mut channel.encoder));
                     } else if throttle_mbit_s.is_some() {
                         let previous = std::mem::replace(&mut queued_bytes, plan.upload_size.min(get_allowance(now)));
                         channel.encoder.queue_payload(queued_bytes - previous);
@@ -243,16 +257,23 @@ impl Stream<'_> {
                     } else {
                         self.send_request(&mut channel, scheduled_at);
                         generator.update_second(scheduled_at, |second| second.send_delay.record(now - scheduled_at));
-                        step_at = self.keystrokes.schedule_keystroke(generator, scheduled_at);
+                        step_at = self.keystrokes.schedule_keystroke(scheduled_at);
                     }
                 }
                 event = channel.next_event() => match event {
                     Event::Data => {
-                        let (down, up) = (channel.decoder.payload_bytes, channel.decoder.progress);
+                        let (down, mut up) = (channel.decoder.payload_bytes, channel.decoder.progress);
+                        if let Some(meter) = &mut self.state.frame_meter {
+                            up = meter.record_arrivals(generator, &mut channel.decoder);
+                        }
                         self.record_data(ByteCounts { down, up }, channel.decoder.is_complete).await;
+                        if !is_ending && self.state.pending.is_empty() && self.state.completion_time.is_none() && plan.further_request_count > 0 {
+                            self.send_request(&mut channel, Instant::now());
+                        }
                         channel.set_stalled(!is_ending && down > get_allowance(Instant::now()));
                         if !is_ending && self.state.reply_count > 0 {
-                            (deadline, self.state.permit) = (None, None);
+                            deadline = None;
+                            self.state.permit.take_if(|_| self.state.reply_count > plan.further_request_count);
                         }
                     }
                     Event::Finished => break,
@@ -283,13 +304,18 @@ impl Stream<'_> {
     async fn record_data(&mut self, mut verified: ByteCounts, has_ended: bool) {
         let (generator, plan, now) = (self.generator, self.plan, Instant::now());
         let header = &plan.header;
-        let is_all_verified = if let Some(reply_count) = verified.down.checked_div(header.reply_size) {
-            while self.state.reply_count < reply_count
+        let is_all_verified = if header.request_size > 0 {
+            while let end_offset = self.state.reply_bytes + header.get_reply_size(self.state.reply_count)
+                && end_offset <= verified.down
                 && let Some((scheduled_at, sent_at)) = self.state.pending.pop_front()
             {
-                self.state.reply_count += 1;
+                (self.state.reply_count, self.state.reply_bytes) = (self.state.reply_count + 1, end_offset);
                 // The first request accompanies the header, and is no keystroke.
-                if self.state.reply_count > 1 {
+                if self.state.reply_count == 1 || plan.class == StreamClass::Page {
+                    continue;
+                } else if plan.class == StreamClass::Desktop {
+                    generator.update_second(scheduled_at, |second| second.screen_update_time.record(now - sent_at));
+                } else {
                     // Without a path the session is between circuits, so the keystroke used the previous one.
                     let previous = self.keystrokes.log.last().and_then(|keystroke| keystroke.path.clone());
                     let path = self.get_ready_path().await.filter(|path| previous.as_deref() != Some(path));
@@ -303,17 +329,17 @@ impl Stream<'_> {
                 }
             }
             verified.up = self.state.reply_count * header.request_size;
-            self.state.pending.is_empty()
+            self.state.pending.is_empty() && self.state.reply_count > plan.further_request_count
         } else {
-            header.frame_size == 0 && verified == ByteCounts { down: header.download_size, up: plan.upload_size }
+            header.frames.is_none() && verified == ByteCounts { down: header.download_size, up: plan.upload_size }
         };
         let (state, elapsed) = (&mut self.state, now - self.start);
         state.time_to_first_byte.get_or_insert(elapsed);
         if plan.class == StreamClass::Control {
             return;
         }
-        let stays_open =
-            plan.class == StreamClass::Probe || plan.class == StreamClass::Idle && !generator.workload.close_idle;
+        let stays_open = matches!(plan.class, StreamClass::Probe | StreamClass::Desktop)
+            || plan.class == StreamClass::Idle && !generator.workload.close_idle;
         let is_completion = is_all_verified && !stays_open && state.completion_time.is_none();
         if is_completion {
             state.completion_time = Some(elapsed);
@@ -340,7 +366,11 @@ impl Stream<'_> {
             if self.state.last_break_at.is_some_and(|time| time >= start) {
                 second.pause.record(now - start);
             }
-            if matches!(self.plan.class, StreamClass::Bulk | StreamClass::Transfer | StreamClass::Video) {
+            // The service reports on uploaded frames only once a second.
+            let is_upload_of_frames = self.plan.header.frames.is_some_and(|frames| frames.is_upload);
+            if matches!(self.plan.class, StreamClass::Bulk | StreamClass::Transfer | StreamClass::Video)
+                && !is_upload_of_frames
+            {
                 second.transfer_pause = second.transfer_pause.max(now - start);
             }
         });
@@ -350,8 +380,10 @@ impl Stream<'_> {
         let now = Instant::now();
         self.end_pause(now);
         let Self { generator, plan, state, .. } = self;
+        state.frame_meter.iter().for_each(|meter| meter.record_missing_frames(generator));
         if plan.class != StreamClass::Control {
-            for &(scheduled_at, _) in state.pending.iter().skip(usize::from(state.reply_count == 0)) {
+            let unanswered = state.pending.iter().skip(usize::from(state.reply_count == 0));
+            for &(scheduled_at, _) in unanswered.filter(|_| plan.class != StreamClass::Page) {
                 generator.update_second(scheduled_at, |second| second.lost_keystroke_count += 1);
             }
             generator.update_second(now, |second| {
@@ -409,8 +441,8 @@ pub(crate) fn find_usual_round_trip<T: Copy + Ord>(unloaded: &mut [T], all: impl
 }
 
 impl Keystrokes {
-    fn schedule_keystroke(&mut self, generator: &Generator, previous: Instant) -> Option<Instant> {
-        self.next_at = Some(previous + generator.workload.probe_interval.mul_f64(self.random.sample(Exp1)));
+    fn schedule_keystroke(&mut self, previous: Instant) -> Option<Instant> {
+        self.next_at = Some(previous + self.mean_interval.mul_f64(self.random.sample(Exp1)));
         self.next_at
     }
 
@@ -418,7 +450,7 @@ impl Keystrokes {
     fn skip_keystrokes(&mut self, generator: &Generator) {
         while let Some(time) = self.next_at.filter(|&time| time < Instant::now()) {
             generator.update_second(time, |second| second.lost_keystroke_count += 1);
-            self.schedule_keystroke(generator, time);
+            self.schedule_keystroke(time);
         }
     }
 

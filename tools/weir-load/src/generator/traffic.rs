@@ -1,6 +1,7 @@
 //! The seeded random choices of a run: clients, services, sizes and arrival times.
 
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use rand_distr::{Exp1, LogNormal, Pareto, Zipf};
 use weir_sim::payload::hash_pair;
 
 use crate::dial::ServiceAddress;
-use crate::protocol::{Header, UNLIMITED};
+use crate::protocol::{Frames, Header, UNLIMITED};
 use crate::report::StreamClass;
 use crate::{Direction, Workload};
 
@@ -19,7 +20,10 @@ const REPLY_SIZE_SIGMA: f64 = 1.5;
 const MAX_REPLY_SIZE: f64 = 10e6;
 const MIN_TRANSFER_SIZE: f64 = 100e3;
 const TRANSFER_SIZE_SHAPE: f64 = 1.2;
-const FRAMES_PER_SECOND: u32 = 25;
+const INPUT_SIZE: u64 = 36;
+const SCREEN_UPDATE_SIZES: Range<u64> = 5_000..50_000;
+/// The first reply on each stream of a page has the smallest size, and stands for a TLS handshake.
+const PAGE_OBJECT_SIZES: Range<u64> = 4_000..90_000;
 
 /// Everything that one stream will do.
 #[derive(Clone, Debug, PartialEq)]
@@ -30,6 +34,8 @@ pub(crate) struct StreamPlan {
     pub circuit_index: Option<usize>,
     pub header: Header,
     pub upload_size: u64,
+    /// How many requests follow the first, each after the previous reply.
+    pub further_request_count: u64,
     /// From the end of the loaded phase until the stream closes, unless it has completed.
     pub end_delay: Duration,
     /// For a control probe, the forwarders to cross instead of the client.
@@ -122,9 +128,18 @@ impl Planner {
                 let size = (random.sample(sizes) as u64).min(workload.max_transfer_size.0);
                 (upload_size, header.download_size) = if random.random() { (size, 0) } else { (0, size) };
             }
-            StreamClass::Video => {
-                header.frame_size = u64::from(workload.video_kbit_s) * 1000 / 8 / u64::from(FRAMES_PER_SECOND);
-                header.frame_interval = Duration::from_secs(1) / FRAMES_PER_SECOND;
+            StreamClass::Video => header.frames = workload.get_video_frames(),
+            StreamClass::SmallWriter => {
+                let (size, interval) = (workload.small_write_size.0, workload.small_write_interval);
+                header.frames = Some(Frames { size, interval, is_upload: workload.upload_frames, ..Frames::default() });
+            }
+            StreamClass::Desktop | StreamClass::Page => {
+                let (request_size, sizes) = match class {
+                    StreamClass::Desktop => (INPUT_SIZE, SCREEN_UPDATE_SIZES),
+                    _ => (workload.request_size.0, PAGE_OBJECT_SIZES),
+                };
+                (header.request_size, header.reply_size) = (request_size, sizes.start);
+                header.reply_size_range = sizes.end - sizes.start;
             }
             StreamClass::Bulk | StreamClass::Stalled => {
                 header.download_size = if workload.direction == Direction::Up { 0 } else { UNLIMITED };
@@ -135,8 +150,18 @@ impl Planner {
             }
             _ => (header.request_size, header.reply_size) = (workload.probe_size.0, workload.probe_size.0),
         }
-        let forwarders = Vec::new();
-        StreamPlan { class, client_index, service_index, circuit_index, header, upload_size, end_delay, forwarders }
+        let (further_request_count, forwarders) = Default::default();
+        StreamPlan {
+            class,
+            client_index,
+            service_index,
+            circuit_index,
+            header,
+            upload_size,
+            further_request_count,
+            end_delay,
+            forwarders,
+        }
     }
 
     /// Returns the requests and transfers of the loaded phase, as Poisson arrivals at `share` of the total rates.

@@ -328,6 +328,12 @@ impl Network {
             workload.open_loops + workload.empty_circuits == 0,
             "the simulator has no open_loops or empty_circuits"
         );
+        ensure!(
+            workload.small_writers + workload.desktops + workload.browsers == 0
+                && workload.key_frame_size.is_none()
+                && !workload.upload_frames,
+            "the simulator has no small_writers, desktops, browsers, key_frame_size or upload_frames"
+        );
         let services: Vec<_> =
             (0..self.site_count).map(|site_index| ServiceAddress { site_index, ..Default::default() }).collect();
         let planner = Planner::new(&Workload { rotate_clients: true, ..workload.clone() }, 0, clients.len(), &services);
@@ -353,10 +359,10 @@ impl Network {
             let [up, down] = [plan.upload_size.max(header.request_size), header.download_size.max(header.reply_size)]
                 .map(|it| it.min(MAX_TRANSFER_SIZE));
             let create_periodic = |size, interval| Source::Periodic { size, interval, count: count_writes(interval) };
-            let (client, service) = match class {
-                Probe => (create_periodic(up, workload.probe_interval), Source::Echo),
-                Idle => (Source::Bytes(up), Source::Echo),
-                Video => (Source::Bytes(0), create_periodic(header.frame_size, header.frame_interval)),
+            let (client, service) = match (class, header.frames) {
+                (Probe, _) => (create_periodic(up, workload.probe_interval), Source::Echo),
+                (Idle, _) => (Source::Bytes(up), Source::Echo),
+                (_, Some(frames)) => (Source::Bytes(0), create_periodic(frames.size, frames.interval)),
                 _ => (Source::Bytes(up), Source::Bytes(down)),
             };
             let mut stream = weir_sim::StreamPlan::new(clients[plan.client_index], plan.service_index, client, service);

@@ -66,6 +66,24 @@ async fn every_class_finishes_and_both_histories_agree() {
 }
 
 #[tokio::test]
+async fn frames_screen_updates_and_pages_are_timed() {
+    for options in ["", "--upload-frames"] {
+        let arguments = format!(
+            "--loaded 2s --videos 1 --key-frame-size 30kB --small-writers 2 --desktops 1 --input-interval 20ms \
+             --browsers 1 --page-gap 100ms {options}"
+        );
+        let Outcome { report, violations, .. } = run_scenario(None, "", Faults::default(), &arguments).await;
+        assert_eq!((report.count_errors(), violations), (0, vec![]), "{options}: {:?}", report.classes);
+        for name in ["frame", "small_write", "screen_update", "page"] {
+            assert!(report.summary.contains_key(&format!("{name}_p99_ms")), "{options}: {:?}", report.summary);
+        }
+        let page_count = report.merge_seconds(0..usize::MAX).page_time.count();
+        let pages = &report.classes[&StreamClass::Page];
+        assert!(pages.finished >= 7 * page_count && pages.window_bytes.down > 1_000_000, "{pages:?}");
+    }
+}
+
+#[tokio::test]
 async fn stalled_reader_verifies_nothing_in_the_loaded_phase() {
     for direction in ["down", "up"] {
         let arguments = format!("--loaded 200ms --stalled 1 --direction {direction}");
