@@ -46,3 +46,5 @@ pub use network::{Access, Network, Target};
 pub use report::Report;
 pub use service::{Service, ServiceOptions};
 pub use workload::{ClientList, Direction, Workload};
+
+pub use protocol::HEADER_SIZE;

@@ -13,7 +13,8 @@ use weir_sim::payload::{Payload, hash_pair};
 
 use crate::history::Side;
 
-pub(crate) const HEADER_SIZE: usize = 112;
+/// The size of the header that starts each stream.
+pub const HEADER_SIZE: usize = 112;
 pub(crate) const UNLIMITED: u64 = u64::MAX;
 pub(crate) const MIN_FRAME_INTERVAL: Duration = Duration::from_millis(1);
 const MAGIC: u64 = u64::from_be_bytes(*b"WEIRLD02");

@@ -34,7 +34,7 @@ fn find_violations(records: &[StreamRecord], logs: &[NodeLog]) -> Vec<ViolationK
 /// Forwards one download between the connector and the service, with `fault` after its first block.
 fn run_faulty_proxy(listener: TcpListener, fault: PlantedFault) -> io::Result<u64> {
     let (mut connector, mut service) = (listener.accept()?.0, TcpStream::connect(SERVICE_ADDRESS)?);
-    let (mut header, mut block) = ([0; 80], [0; BLOCK_SIZE]);
+    let (mut header, mut block) = ([0; weir_load::HEADER_SIZE], [0; BLOCK_SIZE]);
     connector.read_exact(&mut header)?;
     service.write_all(&header)?;
     service.read_exact(&mut block)?;
