@@ -1,4 +1,4 @@
-//! Adds devices to a running network, to measure it at scale.
+//! Adds devices to a running network, for scripts/measure-control-plane.
 //!
 //! `control_load mint CONTROLLER_STATE_DIRECTORY COUNT GROUP` enrolls devices through the controller's SQLite database.
 //! `control_load enroll TOKENS_CSV RATE` uses tokens at RATE a second, and keeps no files.
