@@ -168,7 +168,8 @@ async fn enrollments_and_revocations_do_not_send_the_whole_directory_over_the_li
     let mut contexts = [network.create_admin_context(), network.create_admin_context()];
     for (context, address) in contexts.iter_mut().zip(&network.addresses) {
         context.admin.controllers = vec![address.to_string()];
-        network.run_admin_as(context, "nodes").await.unwrap();
+        // A replica reads the entry once more for the audit table, which this command waits for.
+        network.run_admin_as(context, "audit").await.unwrap();
     }
     let read_copy =
         |index| std::fs::read(network.get_path(&format!("replica-{index}/control-log"))).unwrap_or_default();
