@@ -129,8 +129,11 @@ pub(super) fn format_recovery(reply: &RecoveryReply) -> String {
         Some(report) => {
             let restored = report.restored.iter().map(|line| format!("restored      {line}\n"));
             let lost = report.not_restored.iter().map(|line| format!("not restored  {line}\n"));
-            let summary =
-                if report.not_restored.is_empty() { "Everything that the relays hold is restored.\n" } else { "" };
+            let summary = if report.not_restored.is_empty() {
+                "Everything from the relays that answered is restored.\n"
+            } else {
+                ""
+            };
             format!(
                 "Recovery of {}:\n{}{summary}",
                 format_time(report.recorded_at),

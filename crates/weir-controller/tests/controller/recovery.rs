@@ -122,7 +122,9 @@ async fn sync_after_a_restoration_counts_each_enrollment_against_the_revocation_
     assert!(error.contains("would revoke 2 technicians"), "{error}");
     relay.synchronize_directory().await;
     assert_eq!(laptops.each_ref().map(|laptop| relay.admit_node(laptop)), [Ok(()); 2]);
-    assert!(network.run_admin("recover").await.unwrap().contains("Everything that the relays hold is restored"));
+    assert!(
+        network.run_admin("recover").await.unwrap().contains("Everything from the relays that answered is restored")
+    );
 }
 
 #[tokio::test]
