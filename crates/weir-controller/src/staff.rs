@@ -74,6 +74,10 @@ impl Transaction<'_> {
             let describe_kind = || format!("{:?} is {}, not a technician", invitee.name, kind.get_noun_phrase());
             (kind != Kind::Technician).then(describe_kind)
         })?;
+        if staff.is_empty() {
+            let message = "the list has no active technician, which would revoke everyone; `revoke` ends single names";
+            return Err(refuse_input(None, message));
+        }
         if staff.len() > 1 && staff.iter().all(|(_, _, groups)| groups.is_empty()) {
             let message =
                 format!("none of the {} technicians has a group, which would end everyone's access", staff.len());

@@ -150,7 +150,9 @@ async fn bad_or_destructive_request_changes_nothing() {
     for (line, body, expected_status, expected_text) in [
         ("PUT staff", json!({ "technicians": rows[..2] }), 422, "would revoke 18"),
         ("PUT staff", json!({ "technicians": ungrouped }), 422, "everyone's access"),
-        ("PUT staff", json!({ "technicians": [], "dry_run": true }), 200, "user-19"),
+        ("PUT staff", json!({ "technicians": rows[..1], "dry_run": true }), 200, "user-19"),
+        ("PUT staff", json!({ "technicians": [], "dry_run": true }), 422, "no active technician"),
+        ("PUT staff", json!({ "technicians": [], "max_revocations": 20 }), 422, "no active technician"),
         ("PUT staff", json!({ "technicians": rows, "dryrun": true }), 400, "dryrun"),
         ("PUT topology", json!({ "topology": renamed }), 409, "memberships deleted: 20"),
         ("PUT topology", json!({ "topology": "regions = 1" }), 422, "line 1"),

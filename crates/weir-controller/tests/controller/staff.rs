@@ -226,3 +226,14 @@ async fn sync_that_cannot_write_its_output_reports_its_changes_in_the_error() {
     let error = error.to_string();
     assert!(error.contains("- technician bo") && error.contains("cannot write the output"), "{error}");
 }
+
+#[tokio::test]
+async fn list_without_an_active_row_revokes_nobody() {
+    let network = Network::start().await;
+    network.add_node("ada --group field").await;
+    fs::write(network.get_path("inactive.csv"), "name,groups,status\nada,field,Suspended\nbo,field,Terminated\n")
+        .unwrap();
+    let error = network.run_admin("sync @inactive.csv --yes").await.unwrap_err();
+    assert!(error.contains("no active technician"), "{error}");
+    assert_eq!(network.get_state("ada").await, "enrolled");
+}
