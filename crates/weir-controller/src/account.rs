@@ -137,6 +137,26 @@ pub(crate) struct Invitation {
     pub is_replacement: bool,
     /// The generation of the device that has used the token.
     pub used_generation: Option<u64>,
+    /// The name and generation of each admin who has received the unused token. See [`AppendedFields`].
+    #[serde(skip)]
+    pub issuers: Vec<(Name, u64)>,
+}
+
+/// The fields that follow an account in its record, because the first records lacked them.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct AppendedFields {
+    /// For each invitation.
+    issuers: Vec<Vec<(Name, u64)>>,
+}
+
+impl AppendedFields {
+    pub fn extract(account: &Account) -> Self {
+        Self { issuers: account.invitations.iter().map(|it| it.issuers.clone()).collect() }
+    }
+
+    pub fn insert_into(self, account: &mut Account) {
+        account.invitations.iter_mut().zip(self.issuers).for_each(|(it, issuers)| it.issuers = issuers);
+    }
 }
 
 impl Account {

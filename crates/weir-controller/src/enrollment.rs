@@ -175,7 +175,7 @@ impl Transaction<'_> {
         );
         let account = Arc::make_mut(self.accounts.get_mut(name).expect("the account has just got a device"));
         for invitation in account.invitations.iter_mut().filter(|it| it.secret_hash == secret_hash) {
-            (invitation.used_generation, invitation.groups) = (Some(generation), None);
+            (invitation.used_generation, invitation.groups, invitation.issuers) = (Some(generation), None, Vec::new());
         }
         self.create_credential(name, generation)
     }

@@ -5,17 +5,22 @@
 
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de::DeserializeOwned};
 use weir_directory::{Name, Record, UnixSeconds, Update, decode_prefix, encode};
 
-use crate::{account::Account, error::Error};
+use crate::{
+    account::{Account, AppendedFields},
+    error::Error,
+};
+
+/// Follows each value that is decoded. An appended field that the value lacks then reads as 0, `None` or empty.
+const FIELD_PADDING: [u8; 8] = [0; 8];
 
 #[derive(Default)]
 pub(crate) struct LogEntry {
     /// Rises with each entry, and is at least the Unix time in milliseconds.
     pub version: u64,
-    /// `None` removes the account.
-    pub accounts: Vec<(Name, Option<Arc<Account>>)>,
+    pub accounts: Vec<AccountRecord>,
     /// The new directory, as the changes to the previous one.
     pub directory: Vec<Update>,
     pub audit: Vec<AuditEntry>,
@@ -28,6 +33,25 @@ pub(crate) struct LogEntry {
     /// with the number of blocks that its branch shares with this log.
     pub merged_hashes: Vec<([u8; 32], u64)>,
     pub recoveries: Vec<Recovery>,
+}
+
+/// Without an account, it removes the name's.
+pub(crate) struct AccountRecord(pub Name, pub Option<Arc<Account>>);
+
+impl Serialize for AccountRecord {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        (&self.0, &self.1, self.1.as_deref().map(AppendedFields::extract).unwrap_or_default()).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for AccountRecord {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let (name, mut account, fields) = <(Name, Option<Account>, AppendedFields)>::deserialize(deserializer)?;
+        if let Some(account) = &mut account {
+            fields.insert_into(account);
+        }
+        Ok(Self(name, account.map(Arc::new)))
+    }
 }
 
 /// Lists each field of [`LogEntry`] with the kind of its records.
@@ -109,9 +133,10 @@ impl LogEntry {
 
     pub fn decode(bytes: &[u8]) -> Result<Self, Error> {
         fn parse_value<T: DeserializeOwned>(bytes: Option<&[u8]>) -> Result<T, Error> {
-            bytes.and_then(decode_prefix).ok_or(Error::MalformedRecord("log entry"))
+            let padded = bytes.map(|bytes| [bytes, &FIELD_PADDING].concat());
+            padded.as_deref().and_then(decode_prefix).ok_or(Error::MalformedRecord("log entry"))
         }
-        let (version, records): (u64, Vec<Record>) = parse_value(Some(bytes))?;
+        let (version, records): (u64, Vec<Record>) = decode_prefix(bytes).ok_or(Error::MalformedRecord("log entry"))?;
         let mut entry = Self { version, ..Self::default() };
         for record in records {
             macro_rules! push { ($($field:ident $kind:literal),*) => {
@@ -139,5 +164,16 @@ mod tests {
         let entry = decode_records(&[create_record(3, true), create_record(99, false)]).unwrap();
         assert_eq!(entry.marks, std::slice::from_ref(&marks));
         assert!(decode_records(&[create_record(99, true)]).err().unwrap().to_string().contains("upgrade"));
+    }
+
+    #[test]
+    fn account_record_without_the_appended_fields_is_decoded() {
+        let (name, account) = ("ada".parse::<Name>().unwrap(), Account::new(crate::account::Kind::Technician));
+        let value = Some(encode(&(&name, Some(&account))).into());
+        let entry = LogEntry::decode(&encode(&(
+            1u64,
+            [Record { kind: 0, is_critical: true, key: [].into(), value }].as_slice(),
+        )));
+        assert_eq!(entry.unwrap().accounts[0].1.as_deref(), Some(&account));
     }
 }

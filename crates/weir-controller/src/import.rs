@@ -150,6 +150,7 @@ fn add_invitation(accounts: &mut BTreeMap<Name, Account>, row: &AnyRow, director
         seed_id: 0,
         is_replacement: get_unsigned(row, "is_replacement")? != 0,
         used_generation: (enrolled_generation == generation).then_some(generation),
+        issuers: Vec::new(),
     });
     Ok(())
 }

@@ -65,6 +65,8 @@ pub(crate) struct Terms {
     /// With `None`, the tokens count as delivered at once.
     pub command_id: Option<i64>,
     pub expires_at: UnixSeconds,
+    /// The name and generation of the admin who receives the tokens.
+    pub issuer: (Name, u64),
     pub seeds: TokenSeeds,
 }
 
@@ -215,6 +217,10 @@ impl Transaction<'_> {
             None => (serial_number, source.seeds.own_id, source.create_secret(name, serial_number)),
         };
         let is_repeated = repeated.is_some_and(|(it, _)| it.groups == groups);
+        let mut issuers = repeated.map(|(it, _)| it.issuers.clone()).unwrap_or_default();
+        if !issuers.contains(&terms.issuer) {
+            issuers.push(terms.issuer.clone());
+        }
         let invitation = Invitation {
             device: device.cloned(),
             serial_number,
@@ -225,8 +231,28 @@ impl Transaction<'_> {
             seed_id,
             is_replacement: is_replacement || previous.is_some_and(|it| it.is_replacement),
             used_generation: None,
+            issuers,
         };
         Ok((invitation, secret, is_repeated))
+    }
+
+    /// Voids the unused tokens that a revoked admin has received, and returns their names.
+    pub fn void_tokens_of_revoked_admins(&mut self) -> Vec<Name> {
+        let (contents, now) = (self.contents.clone(), self.now);
+        let is_orphaned = |it: &Invitation| {
+            it.used_generation.is_none()
+                && it.expires_at > now
+                && it.issuers.iter().any(|(issuer, generation)| contents.is_revoked(issuer, *generation))
+        };
+        let mut names = Vec::new();
+        for (name, account) in self.accounts.clone().iter().filter(|(_, it)| it.invitations.iter().any(is_orphaned)) {
+            let mut account = Account::clone(account);
+            account.invitations.iter_mut().filter(|it| is_orphaned(it)).for_each(|it| it.expires_at = now);
+            self.accounts.insert(name.clone(), account.into());
+            self.record_audit("void-token", name.as_str(), "its issuer is revoked");
+            names.push(name.clone());
+        }
+        names
     }
 
     fn add_invitation(&mut self, name: &Name, kind: Kind, invitation: Invitation) -> Result<(), Refusal> {

@@ -457,6 +457,8 @@ impl Transaction<'_> {
         if recovery.restored.is_empty() && recovery.not_restored.is_empty() {
             return;
         }
+        // One branch may have revoked an admin, and the other hold that admin's tokens.
+        self.void_tokens_of_revoked_admins();
         recovery.restored.iter().for_each(|description| self.record_audit("recover", "", description));
         recovery.not_restored.iter().for_each(|description| self.record_audit("not-restored", "", description));
         // One restoration can take several entries, as its relays return.

@@ -9,7 +9,7 @@ use weir_directory::{
 
 use crate::{
     account::{Account, Accounts},
-    entry::{Delivery, LogEntry, Marks, Recovery},
+    entry::{AccountRecord, Delivery, LogEntry, Marks, Recovery},
     error::Error,
     key_file::KeyFile,
 };
@@ -149,7 +149,7 @@ impl Snapshot {
             self.history.drain(..first_index.unwrap_or(0));
             self.history.push((head.version, head.issued_at));
         }
-        for (name, account) in &entry.accounts {
+        for AccountRecord(name, account) in &entry.accounts {
             let previous = match account {
                 Some(account) => self.accounts.insert(name.clone(), account.clone()),
                 None => self.accounts.remove(name),

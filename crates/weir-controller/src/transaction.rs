@@ -14,7 +14,7 @@ use crate::{
     account::{Account, Accounts},
     config::ControllerConfig,
     controller::{Controller, MAX_REQUESTED_DELAY, WriteGuard},
-    entry::{AuditEntry, LogEntry, Marks},
+    entry::{AccountRecord, AuditEntry, LogEntry, Marks},
     error::Error,
     import::load_earlier_audit,
     key_file::KeyFile,
@@ -237,9 +237,9 @@ impl<'a> Transaction<'a> {
         }
         self.entry.accounts.extend(logged.accounts.diff(&self.accounts).map(|item| match item {
             DiffItem::Add(name, account) | DiffItem::Update { new: (name, account), .. } => {
-                (name.clone(), Some(account.clone()))
+                AccountRecord(name.clone(), Some(account.clone()))
             }
-            DiffItem::Remove(name, _) => (name.clone(), None),
+            DiffItem::Remove(name, _) => AccountRecord(name.clone(), None),
         }));
         self.entry.marks.extend(Some(self.marks).filter(|marks| *marks != logged.marks));
         let last_sequence = earlier_audit.last().map_or(logged.get_last_summary().audit_sequence, |it| it.sequence);

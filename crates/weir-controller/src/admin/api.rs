@@ -151,7 +151,11 @@ pub struct AdminResponse {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum AdminReply {
     Done,
-    Changes { changes: Vec<Change>, losses: Vec<Loss>, is_applied: bool },
+    Changes {
+        changes: Vec<Change>,
+        losses: Vec<Loss>,
+        is_applied: bool,
+    },
     Topology(Vec<TopologyEntry>),
     Invited(InviteReply),
     Identities(Vec<IdentitySummary>),
@@ -164,10 +168,17 @@ pub enum AdminReply {
     Nodes(Vec<NodeEntry>),
     Services(Vec<ServiceEntry>),
     Sessions(Vec<SessionEntry>),
-    Accesses { rows: Vec<AccessRow>, is_truncated: bool },
+    Accesses {
+        rows: Vec<AccessRow>,
+        is_truncated: bool,
+    },
     User(Box<UserDetails>),
     Devices(Vec<DeviceSummary>),
     Recovery(RecoveryReply),
+    /// With the names whose unused token a revoked admin had issued.
+    Revoked {
+        voided_tokens: Vec<Name>,
+    },
 }
 
 impl AdminReply {

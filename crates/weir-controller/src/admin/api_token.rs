@@ -38,14 +38,15 @@ impl ApiToken {
 
     /// Returns the token's role, unless it is unknown, revoked or has expired.
     pub fn check(&self, snapshot: &Snapshot) -> Result<AdminRole, Refusal> {
+        let (device, role) = self.find_device(snapshot)?;
+        if get_unix_seconds() >= device.expires_at { Err(Refusal::TokenExpired) } else { Ok(role) }
+    }
+
+    pub fn find_device<'a>(&self, snapshot: &'a Snapshot) -> Result<(&'a Device, AdminRole), Refusal> {
         let account = snapshot.get_account(&self.name).ok_or(Refusal::InvalidToken)?;
         let is_match =
             |it: &&Device| it.token_hash.is_some_and(|hash| verify_slices_are_equal(&hash, &self.secret_hash).is_ok());
-        match account.devices.iter().find(is_match).zip(account.role) {
-            None => Err(Refusal::InvalidToken),
-            Some((device, _)) if get_unix_seconds() >= device.expires_at => Err(Refusal::TokenExpired),
-            Some((_, role)) => Ok(role),
-        }
+        account.devices.iter().find(is_match).zip(account.role).ok_or(Refusal::InvalidToken)
     }
 }
 

@@ -114,6 +114,8 @@ impl Transaction<'_> {
             check_admin_name(self.base, name)?;
             let (kind, groups) = (Kind::Admin, Some(Vec::new()));
             self.add_device(name, NewDevice { kind, groups, name: None, generation, keys, is_replacement: true });
+            // A certificate that was signed offline revokes the name's earlier one.
+            self.void_tokens_of_revoked_admins();
         }
         let account = Arc::make_mut(self.accounts.get_mut(name).expect("an enrolled admin has an account"));
         account.role = Some(certificate.get_role());

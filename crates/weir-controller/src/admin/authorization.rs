@@ -27,11 +27,24 @@ impl Principal<'_> {
 
     /// Fails if the caller is revoked or has expired in `snapshot`, or its role does not allow `request`.
     pub fn authorize(&self, snapshot: &Snapshot, request: &AdminRequest) -> Result<(), Refusal> {
+        let (required, operation) = get_required_role(snapshot, request);
+        self.require_role(snapshot, required, operation)
+    }
+
+    /// Identifies the caller among all admins that have had its name.
+    pub fn get_generation(&self, snapshot: &Snapshot) -> Result<u64, Refusal> {
+        match self {
+            Self::Certificate(certificate) => Ok(certificate.body.generation),
+            Self::Token(token) => Ok(token.find_device(snapshot)?.0.generation),
+        }
+    }
+
+    /// `operation` describes what needs the role.
+    pub fn require_role(&self, snapshot: &Snapshot, required: AdminRole, operation: &str) -> Result<(), Refusal> {
         let role = match self {
             Self::Certificate(certificate) => check_admin(snapshot, certificate).map(|_| certificate.get_role())?,
             Self::Token(token) => token.check(snapshot)?,
         };
-        let (required, operation) = get_required_role(snapshot, request);
         if role >= required {
             return Ok(());
         }

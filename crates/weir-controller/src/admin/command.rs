@@ -180,6 +180,9 @@ impl AdminRun<'_> {
         if is_key_change {
             self.update_local_key_file(&status, newest_key).await?;
         }
+        if let AdminReply::Revoked { voided_tokens } = &reply {
+            warn_about_names("Void, because a revoked admin has issued them, are the tokens of", voided_tokens.iter());
+        }
         Ok(match reply {
             AdminReply::Topology(entries) => format_rows(&entries, self.is_json),
             AdminReply::Identities(identities) => format_rows(&identities, self.is_json),

@@ -5,8 +5,8 @@ use weir_enrollment::{api::Refusal, get_unix_seconds};
 
 use super::{
     api::{
-        AdminReply, AdminRequest, Approval, Change, IdentityState, Invitee, RecoveryReply, RequestOptions,
-        compute_preview_digest,
+        AdminReply, AdminRequest, AdminRole, Approval, Change, IdentityState, Invitee, Kind, RecoveryReply,
+        RequestOptions, compute_preview_digest,
     },
     authorization::Principal,
 };
@@ -85,11 +85,11 @@ impl Controller {
         match request {
             AdminRequest::Apply { topology, .. } => inputs.topology = Some(Topology::parse(topology)?),
             AdminRequest::Invite(request) => {
-                inputs.terms = Some(self.create_terms(request.lifetime, command_id).await?)
+                inputs.terms = Some(self.create_terms(command, request.lifetime, command_id).await?)
             }
             AdminRequest::Sync { request: sync, .. } => {
                 let command_id = command_id.filter(|_| !request.is_read_only());
-                inputs.terms = Some(self.create_terms(sync.lifetime, command_id).await?);
+                inputs.terms = Some(self.create_terms(command, sync.lifetime, command_id).await?);
             }
             AdminRequest::Recover { .. } => inputs.untrusted_copies = Some(self.list_untrusted_copies().await),
             AdminRequest::RetireKeys { allow_unrenewed: false } => self.check_all_renewed().await?,
@@ -104,17 +104,27 @@ impl Controller {
 
     async fn create_terms(
         &self,
+        command: &Command<'_>,
         lifetime: Option<std::time::Duration>,
         command_id: Option<i64>,
     ) -> Result<Terms, Error> {
         let lifetime = lifetime.unwrap_or(self.config.token_lifetime);
         check_lifetime("the token lifetime", lifetime).map_err(Refusal::InvalidRequest)?;
+        let snapshot = self.get_snapshot();
+        if lifetime > self.config.token_lifetime {
+            command.principal.require_role(
+                &snapshot,
+                AdminRole::Owner,
+                "a lifetime above controller.token_lifetime",
+            )?;
+        }
+        let issuer = (command.principal.get_name().clone(), command.principal.get_generation(&snapshot)?);
         let expires_at = get_unix_seconds() + lifetime.as_secs();
         let seeds = match command_id {
             Some(_) => TokenSeeds::create_and_load(&self.database, expires_at).await?,
             None => TokenSeeds::create_unsaved(),
         };
-        Ok(Terms { command_id, expires_at, seeds })
+        Ok(Terms { command_id, expires_at, issuer, seeds })
     }
 
     /// Also returns whether the command has an entry. A repetition gets the reply that the entry holds.
@@ -246,6 +256,10 @@ impl Transaction<'_> {
             }
             (AdminRequest::Revoke { names, allow_unknown }, _) => {
                 names.iter().try_for_each(|name| self.revoke(name, *allow_unknown))?;
+                let may_be_admin = |name| self.get_account(name).is_none_or(|account| account.kind == Kind::Admin);
+                let voided_tokens =
+                    if names.iter().any(may_be_admin) { self.void_tokens_of_revoked_admins() } else { Vec::new() };
+                return Ok(AdminReply::Revoked { voided_tokens });
             }
             (AdminRequest::RevokeDevice { name, device }, _) => self.revoke_device(name, device)?,
             (AdminRequest::AddToken { name, role, secret_hash, lifetime }, _) => {

@@ -156,6 +156,7 @@ impl Controller {
             AdminReply::Sessions(rows) => json!(rows),
             AdminReply::AuditVerification(result) => json!(result),
             AdminReply::Synced(reply) => json!(reply),
+            AdminReply::Revoked { voided_tokens } => json!({ "voided_tokens": voided_tokens }),
             _ => json!({}),
         };
         Ok((StatusCode::OK, value))
