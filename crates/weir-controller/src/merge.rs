@@ -150,6 +150,7 @@ impl Transaction<'_> {
         services.values_mut().for_each(|it| it.allowed_groups = translate_groups(&it.allowed_groups, &ids));
         merged.services.replace_all(services);
         merged.settings.replace_all(collect_table(&later.settings));
+        merged.client_defaults.replace_all(collect_table(&later.client_defaults));
         let regions = merged.relays.iter().map(|(_, relay)| (relay.region.clone(), ()));
         merged.regions.replace_all(regions.chain(collect_table(&later.regions)).collect());
         let sites = merged.connectors.iter().map(|(_, connector)| (connector.site.clone(), ()));

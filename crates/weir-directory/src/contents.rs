@@ -88,6 +88,8 @@ pub struct Contents {
     pub connectors: Table<Connector>,
     pub services: Table<Service>,
     pub settings: Table<Settings>,
+    /// The TOML text of each key of the topology's `[client]`.
+    pub client_defaults: Table<String>,
     pub identities: Table<IdentityOverride>,
     /// The id that stands in `allowed_groups` for a technician whom a policy names. Clients learn only their own.
     pub users: Table<GroupId>,
@@ -120,6 +122,7 @@ macro_rules! for_each_table {
             connectors(8, true),
             services(10, true),
             settings(12, false),
+            client_defaults(14, false),
             identities(1, true),
             enrollments(3, true),
             cutoff(5, true),

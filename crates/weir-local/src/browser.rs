@@ -31,12 +31,19 @@ pub enum BrowserError {
 
 #[derive(Debug, Clone, Default)]
 pub struct HostPolicy {
-    allowed_hosts: Arc<[WildMatch]>,
+    /// Shared by all clones.
+    allowed_hosts: Arc<parking_lot::RwLock<Vec<WildMatch>>>,
 }
 
 impl HostPolicy {
     pub fn new(allowed_hosts: &[String]) -> Self {
-        Self { allowed_hosts: allowed_hosts.iter().map(|pattern| WildMatch::new(&normalize_host(pattern))).collect() }
+        let policy = Self::default();
+        policy.set_allowed_hosts(allowed_hosts);
+        policy
+    }
+
+    pub(crate) fn set_allowed_hosts(&self, patterns: &[String]) {
+        *self.allowed_hosts.write() = patterns.iter().map(|pattern| WildMatch::new(&normalize_host(pattern))).collect();
     }
 
     /// Returns whether `authority` cannot be a public DNS name that has been rebound to a local port.
@@ -53,7 +60,7 @@ impl HostPolicy {
             Ok(address) => address.to_canonical().is_loopback(),
             Err(_) => host == "localhost" || host.ends_with(".localhost"),
         };
-        is_private || self.allowed_hosts.iter().any(|pattern| pattern.matches(host))
+        is_private || self.allowed_hosts.read().iter().any(|pattern| pattern.matches(host))
     }
 }
 

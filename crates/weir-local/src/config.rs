@@ -7,6 +7,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use weir_directory::{Destination, Protocol};
+use weir_settings::{optional_address, value::parse_host_patterns};
 
 use crate::BindError;
 
@@ -106,60 +107,6 @@ pub(crate) fn is_same_port(first: SocketAddr, second: SocketAddr) -> bool {
     first.port() != 0
         && first.port() == second.port()
         && (includes(first_ip, second_ip) || includes(second_ip, first_ip))
-}
-
-fn parse_host_patterns<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<Vec<String>, D::Error> {
-    let patterns = Vec::<String>::deserialize(deserializer)?;
-    let is_valid = |pattern: &&String| {
-        let host = weir_directory::normalize_host(pattern);
-        Destination::new(&host.replace('*', "a"), None).is_ok()
-    };
-    match patterns.iter().find(|pattern| !is_valid(pattern)) {
-        Some(pattern) => {
-            Err(serde::de::Error::custom(format!("{pattern:?} is not a host, such as \"*.corp.example\"")))
-        }
-        None => Ok(patterns),
-    }
-}
-
-mod optional_address {
-    use std::{fmt, net::SocketAddr};
-
-    use serde::{
-        Deserializer, Serializer,
-        de::{Error, Unexpected, Visitor},
-    };
-
-    const OFF: &str = "off";
-
-    pub fn serialize<S: Serializer>(address: &Option<SocketAddr>, serializer: S) -> Result<S::Ok, S::Error> {
-        match address {
-            Some(address) => serializer.collect_str(address),
-            None => serializer.serialize_str(OFF),
-        }
-    }
-
-    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<SocketAddr>, D::Error> {
-        deserializer.deserialize_any(AddressVisitor)
-    }
-
-    struct AddressVisitor;
-
-    impl Visitor<'_> for AddressVisitor {
-        type Value = Option<SocketAddr>;
-
-        fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-            write!(formatter, "\"IP:PORT\" or \"{OFF}\"")
-        }
-
-        fn visit_bool<E: Error>(self, value: bool) -> Result<Self::Value, E> {
-            if value { Err(E::invalid_value(Unexpected::Bool(value), &self)) } else { Ok(None) }
-        }
-
-        fn visit_str<E: Error>(self, text: &str) -> Result<Self::Value, E> {
-            (text != OFF).then(|| text.parse().map_err(|_| E::invalid_value(Unexpected::Str(text), &self))).transpose()
-        }
-    }
 }
 
 #[cfg(test)]

@@ -31,6 +31,8 @@ struct Forward {
     /// Its port may be 0.
     configured_address: SocketAddr,
     bound_address: SocketAddr,
+    /// Whether it comes from the network, and not from the file or a command.
+    is_default: bool,
     task: JoinSet<()>,
 }
 
@@ -91,7 +93,7 @@ impl Forwards {
                 task.spawn(udp::serve_forward(FlowTable::new(gateway.client, users, 0), socket, destination))
             }
         };
-        Forward { configured_address, bound_address, task }
+        Forward { configured_address, bound_address, is_default: false, task }
     }
 
     pub async fn list_addresses(&self) -> BTreeMap<Destination, SocketAddr> {
@@ -102,7 +104,8 @@ impl Forwards {
     /// Returns the bound address. After an error, an earlier forward to `destination` stays.
     pub async fn add_forward(&self, destination: Destination, address: SocketAddr) -> Result<SocketAddr, BindError> {
         let mut entries = self.entries.lock().await;
-        if let Some(forward) = entries.get(&destination).filter(|forward| forward.has_address(address)) {
+        if let Some(forward) = entries.get_mut(&destination).filter(|forward| forward.has_address(address)) {
+            forward.is_default = false;
             return Ok(forward.bound_address);
         }
         let forward =
@@ -135,8 +138,13 @@ impl Forwards {
         if !errors.is_empty() {
             return errors;
         }
-        let mut outdated: Vec<_> =
-            entries.extract_if(.., |destination, forward| !is_current(destination, forward)).collect();
+        let is_outdated = |destination: &Destination, forward: &mut Forward| {
+            let is_replaced = configured.contains_key(destination)
+                || configured.values().any(|&address| is_same_port(forward.bound_address, address));
+            forward.is_default &= !is_replaced;
+            !forward.is_default && !is_current(destination, forward)
+        };
+        let mut outdated: Vec<_> = entries.extract_if(.., is_outdated).collect();
         for (_, forward) in &mut outdated {
             forward.task.shutdown().await;
         }
@@ -147,6 +155,22 @@ impl Forwards {
             bound = self.bind_forwards(&previous, &mut errors);
         }
         entries.extend(bound.into_iter().map(|(destination, it)| (destination.clone(), self.serve(destination, it))));
+        errors
+    }
+
+    /// Binds each of `defaults` that it can, unless the laptop has its own forward to that destination.
+    pub async fn replace_defaults(&self, defaults: &BTreeMap<Destination, SocketAddr>) -> Vec<BindError> {
+        let (mut entries, mut errors) = (self.entries.lock().await, Vec::new());
+        let is_outdated = |destination: &Destination, forward: &mut Forward| {
+            forward.is_default && defaults.get(destination) != Some(&forward.configured_address)
+        };
+        for (_, mut forward) in entries.extract_if(.., is_outdated).collect::<Vec<_>>() {
+            forward.task.shutdown().await;
+        }
+        let missing: Vec<_> = defaults.iter().filter(|(destination, _)| !entries.contains_key(destination)).collect();
+        for (destination, bound) in self.bind_forwards(&missing, &mut errors) {
+            entries.insert(destination.clone(), Forward { is_default: true, ..self.serve(destination, bound) });
+        }
         errors
     }
 

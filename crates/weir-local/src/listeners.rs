@@ -125,6 +125,7 @@ impl Listeners {
             };
         }
         Interfaces {
+            policy: gateway.policy.clone(),
             #[cfg(target_os = "linux")]
             device_gateway: crate::DeviceGateway { gateway, users },
             forwards,
@@ -139,6 +140,7 @@ pub struct Interfaces {
     #[cfg(target_os = "linux")]
     pub device_gateway: crate::DeviceGateway,
     forwards: Arc<Forwards>,
+    policy: HostPolicy,
     _tasks: JoinSet<()>,
     _publications: Vec<Publication>,
 }
@@ -147,6 +149,15 @@ impl Interfaces {
     /// Open streams continue. Returns the error of each forward that cannot be bound.
     pub async fn replace_forwards(&self, forwards: BTreeMap<Destination, SocketAddr>) -> Vec<BindError> {
         self.forwards.replace_forwards(forwards).await
+    }
+
+    /// Sets the network's forwards, which yield to the laptop's own. Returns the error of each that cannot be bound.
+    pub async fn replace_default_forwards(&self, forwards: &BTreeMap<Destination, SocketAddr>) -> Vec<BindError> {
+        self.forwards.replace_defaults(forwards).await
+    }
+
+    pub fn set_allowed_hosts(&self, allowed_hosts: &[String]) {
+        self.policy.set_allowed_hosts(allowed_hosts);
     }
 }
 

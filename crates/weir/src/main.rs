@@ -121,17 +121,19 @@ fn run_command(CommandLine { config: config_path, command }: CommandLine) -> Res
                 weir_local::protect_output_socket()?;
             }
             let config = load_config()?;
-            if is_connect && config.log.file.is_some() && ControlClient::locate(&config.get_state_directory()?).is_err()
-            {
+            let is_embedded = ControlClient::locate(&config.get_state_directory()?).is_err();
+            if is_connect && config.log.file.is_some() && is_embedded {
                 // For the embedded client, which without a log reports its breaks on standard error.
                 _ = logging::start(&config.log);
             }
+            // Only an embedded client needs the network's defaults, and reading the directory would delay `connect`.
+            let settings = if is_embedded { config.load_client_settings() } else { config.client.clone() };
             let context = weir_local::CommandContext {
                 state_directory: config.get_state_directory()?,
                 dialer: config.create_dialer()?,
-                client_config: config.client.to_client_config(),
-                allowed_hosts: config.client.local.allowed_hosts,
-                forwards: config.client.local.forwards,
+                client_config: settings.to_client_config(),
+                allowed_hosts: settings.local.allowed_hosts,
+                forwards: settings.local.forwards,
                 log_file: config.log.file,
             };
             return run_single_threaded(async { Ok(weir_local::run_command(command, context).await) });

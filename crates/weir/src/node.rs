@@ -9,9 +9,10 @@ use prometheus_client::{
 };
 use tokio::net::TcpListener;
 use weir_endpoint::{Client, ClientOptions};
+use weir_local::{Interfaces, Listeners};
 
 use crate::{
-    config::Config,
+    config::{Config, select_default_forwards},
     http, logging,
     signals::{ReloadSignal, StopSignals},
 };
@@ -20,23 +21,29 @@ const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0;
 pub const NEW_KEYS_ERROR: &str = "`weir enroll` has replaced the node's keys; start the node again to use them";
 
 pub async fn run_client(config: Config) -> Result<()> {
-    let mut reload_signal = ReloadSignal::new()?;
+    let reload_signal = ReloadSignal::new()?;
     let process = Process::start("client", &config).await?;
     let state_directory = config.get_state_directory()?;
-    let listeners = weir_local::Listeners::bind(&config.client.local, &state_directory).await?;
+    let settings = config.load_client_settings();
+    let listeners = match Listeners::bind(&settings.local, &state_directory).await {
+        // A client that did not start could never receive a corrected default.
+        Err(error) if settings.local != config.client.local => {
+            let listeners = Listeners::bind(&config.client.local, &state_directory).await?;
+            tracing::warn!(event = "default_not_applied", error = format!("{:#}", anyhow::Error::from(error)));
+            listeners
+        }
+        result => result?,
+    };
     let client = Client::start(ClientOptions {
         state_directory: state_directory.clone(),
         dialer: config.create_dialer()?,
-        config: config.client.to_client_config(),
+        config: settings.to_client_config(),
     })
     .await?;
     let interfaces = listeners.serve(client.clone());
     #[cfg(target_os = "linux")]
-    let tun = config
-        .client
-        .tun
-        .then(|| weir_tun::Tun::start(interfaces.device_gateway.clone(), state_directory))
-        .transpose()?;
+    let tun =
+        settings.tun.then(|| weir_tun::Tun::start(interfaces.device_gateway.clone(), state_directory)).transpose()?;
     let collect_metrics = async || {
         #[cfg_attr(not(target_os = "linux"), allow(unused_mut))]
         let mut registry = client.collect_metrics().await;
@@ -45,26 +52,49 @@ pub async fn run_client(config: Config) -> Result<()> {
         registry
     };
     // It owns the ports, which therefore close before the shutdown.
-    let reload_forwards = async move {
-        loop {
-            reload_signal.receive().await;
-            let result = Config::load(config.path.as_deref());
-            let errors = match result.and_then(|config| config.check_client_addresses().map(|()| config)) {
-                Ok(config) => interfaces
-                    .replace_forwards(config.client.local.forwards)
-                    .await
-                    .into_iter()
-                    .map(Into::into)
-                    .collect(),
-                Err(error) => vec![error],
-            };
-            errors.iter().for_each(|error| tracing::error!(event = "reload_failed", error = format!("{error:#}")));
-            if errors.is_empty() {
-                tracing::info!(event = "forwards_reloaded");
+    let update_interfaces = update_interfaces(config, interfaces, client.clone(), reload_signal);
+    process.run(collect_metrics, update_interfaces, client.drain_streams(), client.shutdown()).await
+}
+
+/// Applies the file's forwards on SIGHUP, and the network's forwards and `allowed_hosts` whenever they change.
+async fn update_interfaces(
+    config: Config,
+    interfaces: Interfaces,
+    mut client: Client,
+    mut reload_signal: ReloadSignal,
+) -> Result<Infallible> {
+    let mut applied_forwards = None;
+    loop {
+        let directory = client.get_directory();
+        interfaces.set_allowed_hosts(&config.merge_client_settings(&directory).local.allowed_hosts);
+        let forwards = select_default_forwards(&directory, &client.get_groups());
+        if applied_forwards.as_ref() != Some(&forwards) {
+            for error in interfaces.replace_default_forwards(applied_forwards.insert(forwards)).await {
+                tracing::warn!(event = "default_not_applied", error = format!("{:#}", anyhow::Error::from(error)));
             }
         }
+        tokio::select! {
+            () = client.wait_for_change() => {}
+            () = reload_signal.receive() => {
+                reload_forwards(&config, &interfaces).await;
+                applied_forwards = None;
+            }
+        }
+    }
+}
+
+async fn reload_forwards(config: &Config, interfaces: &Interfaces) {
+    let result = Config::load(config.path.as_deref());
+    let errors = match result.and_then(|config| config.check_client_addresses().map(|()| config)) {
+        Ok(config) => {
+            interfaces.replace_forwards(config.client.local.forwards).await.into_iter().map(Into::into).collect()
+        }
+        Err(error) => vec![error],
     };
-    process.run(collect_metrics, reload_forwards, client.drain_streams(), client.shutdown()).await
+    errors.iter().for_each(|error| tracing::error!(event = "reload_failed", error = format!("{error:#}")));
+    if errors.is_empty() {
+        tracing::info!(event = "forwards_reloaded");
+    }
 }
 
 #[cfg(feature = "server")]

@@ -13,7 +13,10 @@ use toml::Spanned;
 use weir_directory::{Name, Service};
 use weir_enrollment::api::Refusal;
 
-use super::services::{HostClaims, ServiceEntry};
+use super::{
+    client_defaults::ClientTable,
+    services::{HostClaims, ServiceEntry},
+};
 use crate::error::refuse_input;
 
 type Names = Vec<Spanned<Name>>;
@@ -23,6 +26,7 @@ type Names = Vec<Spanned<Name>>;
 struct File {
     controllers: Option<Spanned<Vec<String>>>,
     roaming_timeout: Option<RoamingTimeout>,
+    client: ClientTable,
     regions: Names,
     groups: Names,
     relay: Vec<RelayEntry>,
@@ -83,6 +87,7 @@ pub(crate) struct Topology<'a> {
     text: &'a str,
     pub controllers: Option<Vec<String>>,
     pub roaming_timeout: Option<Duration>,
+    pub client_defaults: BTreeMap<Name, String>,
     pub regions: Declarations,
     pub groups: Declarations,
     pub sites: Declarations,
@@ -142,6 +147,7 @@ impl<'a> Topology<'a> {
             topology.connectors.extend(connectors);
         }
         topology.services = topology.parse_services(&file)?;
+        topology.client_defaults = topology.parse_client_defaults(&file.client)?;
         Ok(topology)
     }
 

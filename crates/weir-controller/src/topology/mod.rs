@@ -1,5 +1,6 @@
 //! Applies a topology file to the directory and describes the difference.
 
+mod client_defaults;
 mod file;
 mod services;
 
@@ -158,6 +159,7 @@ fn replace_contents(contents: &mut Contents, topology: &Topology<'_>, ids: BTree
         ..declaration.service.clone()
     }));
     contents.set_roaming_timeout(topology.roaming_timeout);
+    contents.client_defaults.replace_all(topology.client_defaults.clone());
     let (mut groups, mut users) = (BTreeMap::new(), BTreeMap::new());
     for (subject, id) in ids {
         match subject {
@@ -230,6 +232,7 @@ pub(crate) fn describe_contents(contents: &Contents) -> BTreeMap<(&'static str, 
         .chain(describe_table("relay", &contents.relays, describe_relay))
         .chain(describe_table("connector", &contents.connectors, |connector| format!("site {}", connector.site)))
         .chain(describe_table("service", &contents.services, describe_service))
+        .chain(describe_table("client-default", &contents.client_defaults, String::clone))
         .chain(contents.get_roaming_timeout().map(describe_timeout))
         .collect()
 }

@@ -4,6 +4,7 @@ mod access;
 mod admin;
 mod admin_files;
 mod audit;
+mod client_defaults;
 mod confidentiality;
 mod database;
 mod database_link;

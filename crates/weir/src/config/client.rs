@@ -12,7 +12,7 @@ use super::{
     value::{MIB, parse_duration, parse_optional_duration, parse_size},
 };
 
-#[derive(Debug, Deserialize)]
+#[derive(Debug, Clone, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ClientSettings {
     #[serde(deserialize_with = "parse_size::<MIB, _>")]

@@ -2,11 +2,11 @@
 
 mod client;
 mod connector;
+mod network_defaults;
 #[cfg(feature = "server")]
 mod relay;
 #[cfg(test)]
 mod tests;
-pub mod value;
 
 use std::{
     fs,
@@ -21,7 +21,10 @@ use serde::{Deserialize, de::DeserializeOwned};
 use toml::{Table, Value};
 use tracing::level_filters::LevelFilter;
 use weir_directory::StateDirectory;
+pub use weir_settings::value;
 use weir_transport::{ConfigError, Dialer, DialerConfig};
+
+pub use self::network_defaults::select_default_forwards;
 
 const DEFAULT_FILE_NAME: &str = "weir.toml";
 const DEFAULT_DRAIN_TIMEOUT: Duration = Duration::from_secs(30);
@@ -38,7 +41,11 @@ pub struct Config {
     pub log: LogSettings,
     pub metrics: MetricsSettings,
     dialer: DialerConfig,
+    /// Without the network's defaults.
     pub client: client::ClientSettings,
+    /// The keys of `client` that the file sets.
+    #[serde(skip)]
+    client_table: Table,
     pub connector: connector::ConnectorSettings,
     #[cfg(feature = "server")]
     pub relay: relay::RelaySettings,
@@ -106,8 +113,9 @@ impl Config {
             table.retain(|key, _| !matches!(key, "relay" | "controller" | "admin"));
         }
         let client_table = table.get_mut("client").and_then(Value::as_table_mut).map(std::mem::take);
-        let client = client::ClientSettings::from_table(client_table.unwrap_or_default())?;
-        let config = Self { client, ..deserialize_table("", table)? };
+        let client_table = client_table.unwrap_or_default();
+        let client = client::ClientSettings::from_table(client_table.clone())?;
+        let config = Self { client, client_table, ..deserialize_table("", table)? };
         config.validate().map(|()| config)
     }
 

@@ -202,3 +202,83 @@ fn forward_on_a_port_that_the_user_may_not_bind_is_not_saved() {
     assert!(error.contains("may not listen on 127.0.0.1:"), "{error}");
     assert!(!fs::read_to_string(directory.path().join("weir.toml")).unwrap().contains("forwards"));
 }
+
+/// Applies the network's topology with `table` as its `[client]`, and waits until the client has saved it.
+fn apply_client_defaults(fixture: &Fixture, table: &str) {
+    let (network, node) = (&fixture.network, fixture.get_client_node());
+    let path = network.directory().join("edited.toml");
+    fs::write(&path, format!("{}\n[client]\n{table}", fs::read_to_string(&network.topology).unwrap())).unwrap();
+    network.run_admin(&["apply", path.to_str().unwrap()]);
+    let status: serde_json::Value = serde_json::from_str(&network.run_admin(&["status", "--json"])).unwrap();
+    wait_until("the client has the directory", || {
+        // An unknown name makes the client ask for the newest directory.
+        _ = fixture.client.create_command(&["ping", "missing"]).output();
+        let directory = node.get_state_directory().load_directory(&node.load_identity()).unwrap().unwrap();
+        Some(directory.version()) >= status["directory_version"].as_u64()
+    });
+}
+
+fn remove_client_keys(fixture: &Fixture, keys: &[&str]) {
+    let mut file: toml::Table = fs::read_to_string(&fixture.client.config).unwrap().parse().unwrap();
+    file["client"].as_table_mut().unwrap().retain(|key, _| !keys.contains(&key));
+    fs::write(&fixture.client.config, file.to_string()).unwrap();
+}
+
+#[test]
+fn network_changes_the_forwards_and_allowed_hosts_of_a_running_client() {
+    let fixture = Fixture::start(&[]);
+    let (client, busy_port) = (&fixture.client, MockServer::start());
+    let [app_address, other_address, down_address] = ["app", "other", "down"].map(|name| client.forwards[name]);
+    let get_forwards = || client.get_status()["listeners"]["forwards"].take();
+    for service in ["other", "down"] {
+        read_output(&mut client.create_command(&["forward", "remove", service]));
+    }
+    let forwards = format!("app = '{down_address}', other = '{other_address}', down = '{}'", busy_port.address());
+    apply_client_defaults(&fixture, &format!("allowed_hosts = ['alias.example']\nforwards = {{ {forwards} }}"));
+    // The file's forward to `app` stays, and the busy port affects only its own forward.
+    fixture.get_client_node().wait_for_events("default_not_applied", 1);
+    let expected = serde_json::json!({ "app": app_address, "other": other_address });
+    assert_eq!(get_forwards(), expected);
+    let request = "GET / HTTP/1.1\r\nHost: alias.example\r\nUser-Agent: Mozilla/5.0\r\n\r\n";
+    let mut application = send_request(other_address, request);
+    let mut service = fixture.other.accept_connection();
+    assert_received(&mut service, request);
+
+    fixture.get_client_node().send_signal(Signal::HUP);
+    fixture.get_client_node().wait_for_events("forwards_reloaded", 1);
+    assert_eq!(get_forwards(), expected);
+
+    apply_client_defaults(&fixture, "");
+    wait_until("the forward is closed", || get_forwards().get("other").is_none());
+    service.write_all(b"alive").unwrap();
+    assert_received(&mut application, "alive");
+    assert!(read_until_reset(&mut send_request(app_address, request)).is_empty());
+}
+
+#[test]
+fn client_starts_with_the_defaults_that_its_file_leaves_out_and_despite_a_busy_port() {
+    let mut fixture = Fixture::start(&[]);
+    let (client, busy_port) = (fixture.client.clone(), MockServer::start());
+    let restart_client = |fixture: &mut Fixture| {
+        fixture.get_client_node().kill();
+        fixture.network.restart_node(&client.name);
+        fixture.get_client_node().wait_until_started();
+        wait_for_value("the client answers", || {
+            let listeners = client.get_status()["listeners"].take();
+            listeners["control"].is_string().then_some(listeners)
+        })
+    };
+    remove_client_keys(&fixture, &["socks"]);
+    apply_client_defaults(&fixture, &format!("socks = 'off'\nhttp = '{}'", busy_port.address()));
+    let listeners = restart_client(&mut fixture);
+    assert_eq!((&listeners["socks"], &listeners["http"]), (&serde_json::Value::Null, &client.http.to_string().into()));
+
+    let text = fs::read_to_string(&client.config).unwrap().replace(&client.http.to_string(), "off");
+    fs::write(&client.config, text).unwrap();
+    apply_client_defaults(&fixture, &format!("socks = '{}'", client.http));
+    assert_eq!(restart_client(&mut fixture)["socks"], client.http.to_string());
+
+    apply_client_defaults(&fixture, &format!("socks = '{}'", busy_port.address()));
+    assert_eq!(restart_client(&mut fixture)["socks"], "127.0.0.1:1080");
+    fixture.get_client_node().wait_for_events("default_not_applied", 1);
+}

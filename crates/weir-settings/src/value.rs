@@ -5,6 +5,7 @@ use std::{fmt::Display, num::NonZeroU16, str::FromStr, time::Duration};
 use byte_unit::{Byte, UnitType};
 use serde::{Deserialize, Deserializer, de::Error};
 use toml::Value;
+use weir_directory::{Destination, normalize_host};
 
 pub const MIB: usize = 1 << 20;
 const MAX_SIZE: u64 = 1 << 40;
@@ -69,6 +70,18 @@ pub fn parse_interval<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Opti
 
 pub fn parse_text<'de, T: FromStr<Err: Display>, D: Deserializer<'de>>(deserializer: D) -> Result<T, D::Error> {
     String::deserialize(deserializer)?.parse().map_err(Error::custom)
+}
+
+pub fn parse_host_patterns<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<String>, D::Error> {
+    let patterns = Vec::<String>::deserialize(deserializer)?;
+    let is_valid = |pattern: &&String| {
+        let host = normalize_host(pattern);
+        Destination::new(&host.replace('*', "a"), None).is_ok()
+    };
+    match patterns.iter().find(|pattern| !is_valid(pattern)) {
+        Some(pattern) => Err(Error::custom(format!("{pattern:?} is not a host, such as \"*.corp.example\""))),
+        None => Ok(patterns),
+    }
 }
 
 /// A `HOST:PORT` whose host may be a name.

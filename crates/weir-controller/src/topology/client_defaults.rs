@@ -1,0 +1,35 @@
+//! Validates the topology's `[client]` table.
+
+use std::collections::{BTreeMap, HashMap};
+
+use toml::{Spanned, Value};
+use weir_directory::{Name, Protocol};
+use weir_enrollment::api::Refusal;
+use weir_settings::client_defaults::check_default;
+
+use super::Topology;
+
+pub(super) type ClientTable = BTreeMap<Spanned<String>, Value>;
+
+impl Topology<'_> {
+    /// Returns the TOML text of each value. `self.services` is complete.
+    pub(super) fn parse_client_defaults(&self, table: &ClientTable) -> Result<BTreeMap<Name, String>, Refusal> {
+        let (mut defaults, mut keys_by_port) = (BTreeMap::new(), HashMap::new());
+        for (key, value) in table {
+            let (offset, key) = (key.span().start, key.get_ref());
+            let refuse_value = |message| self.refuse_at(offset, format!("client.{key}: {message}"));
+            for (destination, address) in check_default(key, value).map_err(refuse_value)? {
+                if let Some(destination) = destination.as_ref().filter(|it| !self.services.contains_key(it.host())) {
+                    return Err(refuse_value(format!("unknown service {:?}", destination.host())));
+                }
+                let protocol = destination.as_ref().map_or(Protocol::Tcp, |it| it.protocol);
+                let listener = destination.map_or(key.clone(), |it| it.to_string());
+                if let Some(other) = keys_by_port.insert((protocol == Protocol::Tcp, address), listener.clone()) {
+                    return Err(refuse_value(format!("{listener} and {other} both listen on {address}")));
+                }
+            }
+            defaults.insert(key.parse().expect("each accepted key is a name"), value.to_string());
+        }
+        Ok(defaults)
+    }
+}
