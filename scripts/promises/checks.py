@@ -40,7 +40,7 @@ def select_faults(record: Record, stream: Stream, margin_seconds: float = 0.0) -
 
 
 def is_killed_after(faults: list[Fault], node: str, time: float) -> bool:
-    kill_times = [fault.started_at for fault in faults if (fault.action, fault.node) == ("kill", node)]
+    kill_times = [fault.get_kill_time() for fault in faults if (fault.action, fault.node) == ("kill", node)]
     return any(time < killed_at + CONFIRMATION_SECONDS for killed_at in kill_times)
 
 
@@ -115,7 +115,7 @@ def check_access_log(stream: Stream, faults: list[Fault]) -> Violations:
     if events and not final_events and is_killed_after(faults, events[0].node, events[-1].time):
         return
     # A killed connector loses only the lines that it had no time to write.
-    if not events and any(abs(end.opened_at - fault.started_at) < CONFIRMATION_SECONDS for fault in kills):
+    if not events and any(abs(end.opened_at - fault.get_kill_time()) < CONFIRMATION_SECONDS for fault in kills):
         return
     if len(final_events) != 1:
         yield "access_log", f"expected stream_opened and one final event: {events}"

@@ -1,7 +1,7 @@
-"""Usage: handover_interceptor.py STEP old|new BINARY ARGUMENT...
+"""Usage: handover_interceptor.py TIME_FILE STEP old|new BINARY ARGUMENT...
 
 Stands in for a connector's new binary. It runs the real one, forwards the handover's frames, and kills one of the two
-processes before it forwards the message STEP.
+processes before it forwards the message STEP. TIME_FILE gets the Unix time of the kill.
 """
 
 import contextlib
@@ -13,6 +13,8 @@ import socket
 import struct
 import subprocess
 import sys
+import time
+from pathlib import Path
 
 HEADER = struct.Struct(">QQQ")
 GROUP_SIZE = 253
@@ -37,7 +39,7 @@ def receive_frame(source: socket.socket) -> tuple[str, bytes, list[list[int]], b
 
 
 def main() -> None:
-    step, victim, *command = sys.argv[1:]
+    time_file, step, victim, *command = sys.argv[1:]
     old, (new, remote) = socket.socket(fileno=0), socket.socketpair()
     old_pid, successor = os.getppid(), subprocess.Popen(command, stdin=remote.fileno())
     remote.close()
@@ -46,10 +48,11 @@ def main() -> None:
             source = select.select([old, new], [], [])[0][0]
             destination = new if source is old else old
             name, header, groups, body = receive_frame(source)
-            if name == step and victim == "new":
-                successor.kill()
-                break
             if name == step:
+                Path(time_file).write_text(str(time.time()))
+                if victim == "new":
+                    successor.kill()
+                    break
                 os.kill(old_pid, signal.SIGKILL)
             destination.sendall(header)
             for group in groups:

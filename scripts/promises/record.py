@@ -145,8 +145,12 @@ class Fault:
     may_refuse: bool = False  # Whether new streams may be refused, or wait for its end.
     refusal_seconds: float = OPEN_SECONDS  # The longest such wait.
     recovery_seconds: float = math.inf  # Streams that open this long after the fault must avoid it.
+    kill_delay_seconds: float = 0.0  # From `started_at` to a kill within an upgrade. It extends no deadline.
     # They moved on or off the relay after `clients` was read, so they may report the fault, and need not.
     moved_clients: list[str] = field(default_factory=list)
+
+    def get_kill_time(self) -> float:
+        return self.started_at + self.kill_delay_seconds
 
     def affects(self, stream: Stream) -> bool:
         is_exposed = stream.client in self.clients + self.moved_clients or stream.is_embedded

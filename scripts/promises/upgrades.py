@@ -48,7 +48,8 @@ def run_failed_upgrades(harness: Harness) -> None:
     """Either process is killed at each message. A successor's death before `Commit` must lose no stream."""
     harness.start_network("--clients 2")
     node, program = harness.network.nodes["connector-0"], harness.directory / "weir"
-    interceptor = [sys.executable, str(Path(__file__).with_name("handover_interceptor.py"))]
+    kill_time_file = harness.directory / "kill-time"
+    interceptor = [sys.executable, str(Path(__file__).with_name("handover_interceptor.py")), str(kill_time_file)]
 
     def restart_connector() -> None:
         program.unlink(missing_ok=True)
@@ -72,6 +73,8 @@ def run_failed_upgrades(harness: Harness) -> None:
             fault.may_refuse = is_fatal
             has_succeeded = not start_upgrade(harness, node).wait()
             harness.add_bound("no_coverage", f"upgrades despite a kill of the {victim} one at {step}", has_succeeded, 0)
+            fault.kill_delay_seconds = float(kill_time_file.read_text()) - fault.started_at
+            kill_time_file.unlink()
             if is_fatal:
                 node.kill_count += 1
                 time.sleep(1)
