@@ -102,7 +102,7 @@ fn read_process_values(pid_file: &Path) -> Option<Values> {
     ]))
 }
 
-/// The busy CPU time and the TCP memory of the whole host.
+/// The whole host's busy CPU time, the runnable time that its hypervisor took, and its TCP memory.
 fn read_host_values() -> Values {
     let read_numbers = |path: &str, prefix: &str| -> Vec<f64> {
         let text = fs::read_to_string(path).unwrap_or_default();
@@ -110,9 +110,10 @@ fn read_host_values() -> Values {
         line.split_whitespace().filter_map(|field| field.parse().ok()).collect()
     };
     let mut values = Values::new();
-    if let [user, nice, system, _, _, interrupt, soft_interrupt, ..] = read_numbers("/proc/stat", "cpu ")[..] {
-        let ticks = user + nice + system + interrupt + soft_interrupt;
-        values.insert("cpu_seconds".into(), ticks / rustix::param::clock_ticks_per_second() as f64);
+    if let [user, nice, system, _, _, interrupt, soft_interrupt, steal, ..] = read_numbers("/proc/stat", "cpu ")[..] {
+        let ticks_per_second = rustix::param::clock_ticks_per_second() as f64;
+        values.insert("cpu_seconds".into(), (user + nice + system + interrupt + soft_interrupt) / ticks_per_second);
+        values.insert("steal_seconds".into(), steal / ticks_per_second);
     }
     if let Some(page_count) = read_numbers("/proc/net/sockstat", "TCP:").last() {
         values.insert("socket_memory_bytes".into(), page_count * rustix::param::page_size() as f64);

@@ -3,6 +3,7 @@
 use std::collections::{HashMap, HashSet};
 use std::net::SocketAddr;
 use std::path::Path;
+use std::sync::Arc;
 
 use jiff::Timestamp;
 use serde::de::value::StrDeserializer;
@@ -26,6 +27,8 @@ pub struct BreakEvent {
     pub timestamp: Timestamp,
     /// Weir's id, the same at both ends, and unrelated to the id in a history.
     pub stream_id: Value,
+    /// The reason, and the nodes at the failed link.
+    pub detail: Option<Arc<str>>,
     pub confirmed_offset: u64,
     /// The node's end of the application socket.
     pub local_address: Option<SocketAddr>,

@@ -44,6 +44,7 @@ impl Scenario {
                 event,
                 timestamp: create_time(second),
                 stream_id: json!("ab"),
+                detail: None,
                 confirmed_offset,
                 local_address: record.peer_address,
                 peer_address: record.local_address,

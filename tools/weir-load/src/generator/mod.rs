@@ -266,6 +266,7 @@ impl Generator {
                 event: kind,
                 timestamp: Timestamp::from_microsecond(event.unix_micros as i64).unwrap_or_default(),
                 stream_id: event.stream_id.into(),
+                detail: event.detail.map(Into::into),
                 confirmed_offset: event.confirmed_offset,
                 local_address: None,
                 peer_address: None,

@@ -1,5 +1,8 @@
 //! Histories and break events as columns of integers, which compress to a few bytes for each stream.
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
@@ -97,6 +100,8 @@ pub(crate) struct PackedLog {
     name: String,
     /// Each stream's id, and how many consecutive rows are its events.
     streams: Vec<(String, usize)>,
+    /// Sorted. A column has indices into it.
+    details: Vec<Option<Arc<str>>>,
     columns: Columns,
 }
 
@@ -107,25 +112,30 @@ impl PackedLog {
         // The sort is stable, so each stream's events stay in order.
         events.sort_by_cached_key(format_id);
         let groups = events.chunk_by(|left, right| left.stream_id == right.stream_id);
+        let details = Vec::from_iter(events.iter().map(|event| event.detail.clone()).collect::<BTreeSet<_>>());
         let columns = Columns::new(events.iter().map(|event| {
             let (id, side) = event.record_key.unzip();
             let flags = side.map_or(0, |side| side as i64) | (event.event as i64) << 1;
-            [encode_id(id), event.timestamp.as_millisecond(), event.confirmed_offset as i64, flags]
+            let detail_index = details.partition_point(|detail| *detail < event.detail) as i64;
+            [encode_id(id), event.timestamp.as_millisecond(), event.confirmed_offset as i64, flags, detail_index]
         }));
-        Self { name, streams: groups.map(|group| (format_id(&group[0]), group.len())).collect(), columns }
+        Self { name, streams: groups.map(|group| (format_id(&group[0]), group.len())).collect(), details, columns }
     }
 
     pub fn unpack_log(&self) -> NodeLog {
         let stream_ids = self.streams.iter().flat_map(|(stream_id, count)| std::iter::repeat_n(stream_id, *count));
         let events =
-            self.columns.iterate_rows().zip(stream_ids).map(|([id, time, offset, flags], stream_id)| BreakEvent {
-                event: KINDS[flags as usize >> 1 & 3],
-                timestamp: decode_time(time),
-                stream_id: stream_id.as_str().into(),
-                confirmed_offset: offset as u64,
-                local_address: None,
-                peer_address: None,
-                record_key: (id != -1).then_some((id as u64, SIDES[flags as usize & 1])),
+            self.columns.iterate_rows().zip(stream_ids).map(|([id, time, offset, flags, detail_index], stream_id)| {
+                BreakEvent {
+                    event: KINDS[flags as usize >> 1 & 3],
+                    timestamp: decode_time(time),
+                    stream_id: stream_id.as_str().into(),
+                    detail: self.details[detail_index as usize].clone(),
+                    confirmed_offset: offset as u64,
+                    local_address: None,
+                    peer_address: None,
+                    record_key: (id != -1).then_some((id as u64, SIDES[flags as usize & 1])),
+                }
             });
         NodeLog { name: self.name.clone(), events: events.collect() }
     }
@@ -161,6 +171,7 @@ mod tests {
             event: KINDS[index % 4],
             timestamp: record.opened_at,
             stream_id: format!("{:03}", index / 3).into(),
+            detail: (index % 7 > 0).then(|| format!("relay-{}", index % 5).into()),
             confirmed_offset: record.sent.bytes,
             local_address: None,
             peer_address: None,

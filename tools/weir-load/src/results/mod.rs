@@ -1,5 +1,6 @@
 //! Packs what one host recorded into a small file, and reports on the files of all hosts.
 
+mod attribution;
 mod columns;
 mod figures;
 pub(crate) mod series;
@@ -16,6 +17,7 @@ use flate2::read::GzDecoder;
 use flate2::write::GzEncoder;
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::attribution::Injection;
 use self::columns::{PackedHistory, PackedLog};
 use self::series::{NodeSeries, read_samples};
 pub use self::summary::{ReportOptions, report_results};
@@ -43,7 +45,7 @@ pub struct CollectOptions {
     pub output: PathBuf,
 }
 
-/// What a scenario asks of the report. Every host has the same, apart from `fault_targets`.
+/// What a scenario asks of the report. Every host has the same, apart from `fault_targets` and `injections`.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Evaluation {
     pub start_time: u64,
@@ -57,6 +59,7 @@ pub(crate) struct Evaluation {
     /// Generator processes that accompany the system under test, and are left out of the totals.
     pub plain_generators: Vec<String>,
     pub fault_targets: BTreeMap<String, Vec<String>>,
+    pub injections: Vec<Injection>,
 }
 
 #[derive(Default, Serialize, Deserialize)]

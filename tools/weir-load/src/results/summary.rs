@@ -8,10 +8,11 @@ use anyhow::{Context, Result, ensure};
 use jiff::Timestamp;
 use serde_json::{Value, json};
 
+use super::attribution::{Attribution, Injection};
 use super::figures::evaluate_figure;
 use super::series::{NodeSeries, list_statistics};
 use super::{Evaluation, HostResults};
-use crate::check::{BreakKind, NodeLog, Violation, ViolationKind, check_history};
+use crate::check::{Violation, ViolationKind, check_history};
 use crate::measurements::{Measurements, Window};
 use crate::report::{Histogram, PATH_LENGTH, summarize_classes};
 
@@ -51,7 +52,7 @@ pub struct ReportOptions {
     /// When a connector was killed. Like --fault, but its streams need only a reset at the service, not a log line
     #[arg(long = "connector-kill", value_name = "TIME")]
     connector_kills: Vec<f64>,
-    /// How many seconds after a fault belong to it, unless the next one comes first
+    /// How many seconds after a fault can belong to it
     #[arg(long, default_value_t = 15.0)]
     fault_seconds: f64,
     /// Time within which both ends must report a break and its outcome
@@ -76,17 +77,20 @@ fn parse_window(text: &str) -> Result<Window> {
 /// violation, late report, exceeded buffer limit or missing process.
 pub fn report_results(options: &ReportOptions) -> Result<(Value, bool)> {
     let (mut generators, mut records, mut logs, mut missing_reports) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
-    let (mut nodes, mut evaluation) = (Nodes::new(), Evaluation::default());
+    let (mut nodes, mut evaluation, mut hosts) = (Nodes::new(), Evaluation::default(), BTreeMap::new());
     for path in &options.files {
         let results = HostResults::load(path).with_context(|| format!("cannot load {}", path.display()))?;
+        let host = path.file_stem().unwrap_or_default().to_string_lossy();
+        hosts.insert(host.to_string(), summarize_host(&results));
         generators.extend(results.generators);
         records.extend(results.histories.iter().flat_map(|history| history.unpack_records()));
         logs.extend(results.logs.iter().map(|log| log.unpack_log()));
         missing_reports.extend(results.missing_reports);
-        let host = path.file_stem().unwrap_or_default().to_string_lossy();
         nodes.extend(results.nodes.into_iter().map(|(name, series)| (format!("{host}/{name}"), series)));
         if let Some(other) = results.evaluation {
-            for (name, targets) in std::mem::replace(&mut evaluation, other).fault_targets {
+            let previous = std::mem::replace(&mut evaluation, other);
+            evaluation.injections.extend(previous.injections);
+            for (name, targets) in previous.fault_targets {
                 evaluation.fault_targets.entry(name).or_default().extend(targets);
             }
         }
@@ -123,15 +127,21 @@ pub fn report_results(options: &ReportOptions) -> Result<(Value, bool)> {
     let mut fault_times: Vec<_> = fault_times.map(to_offset).collect();
     fault_times.sort_by(f64::total_cmp);
     fault_times.dedup();
-    let (mut faults, mut late_count) = (Vec::new(), 0);
-    for (index, &start) in fault_times.iter().enumerate() {
-        let end = fault_times.get(index + 1).map_or(f64::INFINITY, |next| *next).min(start + options.fault_seconds);
-        let get_delay =
-            |time| Some(get_offset(time)).filter(|offset| (start..end).contains(offset)).map(|offset| offset - start);
-        let (reports, count) = summarize_reports(&logs, get_delay, options.report_timeout);
-        late_count += count;
-        let traffic = summarize_window(start as usize..end.ceil() as usize);
-        faults.push(json!({"at_second": start, "late_reports": count, "report_delay_ms": reports, "traffic": traffic}));
+    let mut injections = evaluation.injections.clone();
+    let manual_times = options.faults.iter().chain(&options.connector_kills).map(to_offset);
+    injections.extend(manual_times.map(|time| Injection { fault_time: time, time, node: None }));
+    let (fault_seconds, report_timeout) = (options.fault_seconds, options.report_timeout);
+    let attribution = Attribution { injections: &injections, start_seconds, fault_seconds, report_timeout };
+    let (reports, unexplained_breaks) = attribution.attribute_events(&logs, &fault_times);
+    let (mut faults, late_count) = (Vec::new(), reports.iter().map(|it| it.late_count).sum::<usize>());
+    for (index, (&start, reports)) in fault_times.iter().zip(reports).enumerate() {
+        let end = fault_times.get(index + 1).map_or(f64::INFINITY, |next| *next).min(start + fault_seconds);
+        faults.push(json!({
+            "at_second": start,
+            "late_reports": reports.late_count,
+            "report_delay_ms": reports.delays.iter().map(|(kind, it)| (*kind, it.summarize(""))).collect::<Value>(),
+            "traffic": summarize_window(start as usize..end.ceil() as usize),
+        }));
     }
     let second_count = fleet.seconds.len();
     let periodic = options.every.map(usize::from).into_iter();
@@ -161,6 +171,8 @@ pub fn report_results(options: &ReportOptions) -> Result<(Value, bool)> {
         },
         "windows": options.windows.iter().cloned().chain(periodic).map(summarize_window).collect::<Vec<_>>(),
         "faults": faults,
+        "unexplained_breaks": unexplained_breaks,
+        "hosts": hosts,
         "check": {
             "streams": check.stream_count,
             "reset_streams": check.reset_stream_count,
@@ -244,24 +256,17 @@ fn count_violations<'a>(violations: impl Iterator<Item = &'a Violation>) -> BTre
     counts
 }
 
-/// Returns the delays from a fault to the events at both ends, by kind, and how many exceed `timeout`.
-fn summarize_reports(
-    logs: &[NodeLog],
-    get_delay: impl Fn(Timestamp) -> Option<f64>,
-    timeout: Duration,
-) -> (Value, usize) {
-    let (mut delays, mut late_count) = (BTreeMap::<_, Histogram>::new(), 0);
-    for event in logs.iter().flat_map(|log| &log.events) {
-        let Some(delay) = get_delay(event.timestamp).map(Duration::from_secs_f64) else { continue };
-        late_count += usize::from(delay > timeout);
-        let kind = match event.event {
-            BreakKind::Interrupted => "interrupted",
-            BreakKind::Resumed => "resumed",
-            BreakKind::Reset | BreakKind::Refused => "reset",
-        };
-        delays.entry(kind).or_default().record(delay);
-    }
-    (delays.into_iter().map(|(kind, histogram)| (kind, histogram.summarize(""))).collect(), late_count)
+/// Returns what shows whether the host, and not the system under test, was the limit.
+fn summarize_host(results: &HostResults) -> Value {
+    let get_rate = |name| results.nodes.get("host")?.get_statistic(name, "rate", &WHOLE_RUN);
+    let (busy_cpus, stolen_cpus) = (get_rate("cpu_seconds"), get_rate("steal_seconds"));
+    let mut lateness = Histogram::default();
+    results.generators.values().flat_map(|it| &it.seconds).for_each(|second| lateness.merge(&second.send_delay));
+    json!({
+        "busy_cpus": busy_cpus,
+        "steal_percent": busy_cpus.zip(stolen_cpus).map(|(busy, stolen)| 100.0 * stolen / (busy + stolen)),
+        "generator_lateness_p99_ms": lateness.get_percentile_ms(99.0),
+    })
 }
 
 /// For each role and value, the highest over its nodes before, during and after the run.

@@ -2,6 +2,7 @@
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::process::Command;
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 use std::{fs, io, thread};
@@ -17,6 +18,7 @@ use super::file::{Action, Disk, Fault};
 use super::links::add_fault_links;
 use super::node::{Node, copy_directory, pin_thread, select_nodes};
 use crate::generator::get_unix_time;
+use crate::results::Injection;
 use crate::sampler::Sample;
 
 /// How long before a fault its targets are chosen, so that faults with the same time see the same healthy network.
@@ -40,6 +42,7 @@ pub(super) struct Injector<'a> {
     /// The start and the end of the loaded phase, in Unix time.
     pub loaded: [Duration; 2],
     pub record_sample: &'a (dyn Fn(&Sample) -> Result<()> + Sync),
+    pub injections: Mutex<Vec<Injection>>,
 }
 
 pub(super) fn sleep_until(unix_time: Duration) {
@@ -76,6 +79,11 @@ impl Injector<'_> {
         let set_links = |config: LinkConfig| links.iter().try_for_each(|link| link.set_config(config));
         loop {
             sleep_until(start);
+            self.injections.lock().expect("a fault does not panic").extend(fault.at.map(|at| Injection {
+                fault_time: (self.loaded[0] - self.ramp_start).as_secs_f64() + at.as_secs_f64(),
+                time: (start - self.ramp_start).as_secs_f64(),
+                node: Some(node.name.clone()),
+            }));
             // Returns false if the fault has no end.
             let wait_for_end = || fault.duration.map(|duration| sleep_until(start + duration)).is_some();
             match &fault.action {

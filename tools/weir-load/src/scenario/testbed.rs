@@ -363,8 +363,15 @@ impl<'a> Testbed<'a> {
         let record_sample =
             |sample: &Sample| Ok((&samples).write_all((serde_json::to_string(sample)? + "\n").as_bytes())?);
         let (seed, ramp_start) = (scenario.seed, Duration::from_secs(start_time));
-        let injector =
-            &Injector { nodes: &self.nodes, lab: self.lab, seed, ramp_start, loaded, record_sample: &record_sample };
+        let injector = &Injector {
+            nodes: &self.nodes,
+            lab: self.lab,
+            seed,
+            ramp_start,
+            loaded,
+            record_sample: &record_sample,
+            injections: Default::default(),
+        };
         let is_done = AtomicBool::new(false);
         let fault_targets = thread::scope(|scope| {
             scope.spawn(|| {
@@ -389,6 +396,7 @@ impl<'a> Testbed<'a> {
             is_done.store(true, Ordering::Relaxed);
             targets
         })?;
+        self.evaluation.injections = injector.injections.lock().expect("a fault does not panic").clone();
         self.evaluation.fault_targets = fault_targets;
         // A service records its open streams when it stops.
         for role in ["sampler", "service"] {
