@@ -16,7 +16,7 @@ use crate::history::{Ending, Side, StreamRecord};
 use crate::protocol::HEADER_SIZE;
 
 /// How far two hosts' clocks may differ where the order of their records matters. It extends no deadline.
-const CLOCK_SKEW: Duration = Duration::from_millis(100);
+pub(crate) const CLOCK_SKEW: Duration = Duration::from_millis(100);
 
 #[derive(Debug, Default, Serialize)]
 pub struct CheckReport {

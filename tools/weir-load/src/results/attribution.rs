@@ -6,7 +6,7 @@ use std::time::Duration;
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
-use crate::check::{BreakEvent, BreakKind, NodeLog};
+use crate::check::{BreakEvent, BreakKind, CLOCK_SKEW, NodeLog};
 use crate::report::Histogram;
 
 /// One application of a fault to one node. Times are in seconds from the start of the ramp.
@@ -83,7 +83,8 @@ impl Attribution<'_> {
 
     fn get_delay(&self, injection: &Injection, time: Timestamp) -> Option<Duration> {
         let seconds = time.as_duration().as_secs_f64() - self.start_seconds - injection.time;
-        (0.0..self.fault_seconds).contains(&seconds).then(|| Duration::from_secs_f64(seconds))
+        let is_inside = (-CLOCK_SKEW.as_secs_f64()..self.fault_seconds).contains(&seconds);
+        is_inside.then(|| Duration::from_secs_f64(seconds.max(0.0)))
     }
 }
 
