@@ -80,6 +80,26 @@ impl Service {
         self.target.is_some() || self.hosts.iter().all(is_single)
     }
 
+    /// Whether `destination` is a name that leads to this service by a wildcard alone.
+    pub fn is_wildcard_match(&self, destination: &Destination) -> bool {
+        let entry = self.find_matching_entry(destination);
+        entry.is_some_and(|entry| matches!(entry.pattern, HostPattern::Suffix(_)))
+    }
+
+    /// Returns the most specific entry that has the host and the port of `destination`.
+    fn find_matching_entry(&self, destination: &Destination) -> Option<&HostEntry> {
+        HostPattern::list_matching(destination.host()).find_map(|pattern| {
+            self.hosts.iter().find(|entry| entry.pattern == pattern && self.has_entry_port(entry, Some(destination)))
+        })
+    }
+
+    /// Any port of the protocol serves a `destination` that names none.
+    fn has_entry_port(&self, entry: &HostEntry, destination: Option<&Destination>) -> bool {
+        let protocol = destination.map_or(Protocol::Tcp, |it| it.protocol);
+        let port = destination.and_then(|it| it.port).filter(|&port| port != 0);
+        self.list_entry_ports(entry).iter().any(|range| range.contains(protocol, port.unwrap_or(range.first)))
+    }
+
     fn find_default_entry(&self) -> Option<&HostEntry> {
         self.hosts.iter().find(|entry| entry.pattern.get_single_host().is_some())
     }
@@ -93,13 +113,7 @@ impl Service {
     ) -> Option<TargetAddress> {
         let protocol = destination.map_or(Protocol::Tcp, |it| it.protocol);
         let requested_port = destination.and_then(|it| it.port).filter(|&port| port != 0);
-        let has_entry_port = |entry: &HostEntry| {
-            let is_match =
-                |it: &PortRange| it.protocol == protocol && it.contains(protocol, requested_port.unwrap_or(it.first));
-            self.list_entry_ports(entry).iter().any(is_match)
-        };
-        let find_entry = |pattern| self.hosts.iter().find(|entry| entry.pattern == pattern && has_entry_port(entry));
-        let matched = destination.and_then(|it| HostPattern::list_matching(it.host()).find_map(find_entry));
+        let matched = destination.and_then(|it| self.find_matching_entry(it));
         let own_port = requested_port.filter(|&port| self.has_port(protocol, port));
         if let Some(target) = target {
             let port = own_port.or(self.get_default_port(protocol)).unwrap_or(self.port);
@@ -107,7 +121,8 @@ impl Service {
             return Some(TargetAddress { host: target.host.clone(), port: Some(port) });
         }
         // Under the service's own name, a port selects among its single hosts.
-        let is_selected = |entry: &&HostEntry| entry.pattern.get_single_host().is_some() && has_entry_port(entry);
+        let is_selected =
+            |entry: &&HostEntry| entry.pattern.get_single_host().is_some() && self.has_entry_port(entry, destination);
         let entry = matched.or_else(|| self.hosts.iter().find(is_selected)).or_else(|| self.find_default_entry())?;
         let host = if matched.is_some() { destination?.host().into() } else { entry.pattern.get_single_host()? };
         let port = entry.port.filter(|_| protocol == Protocol::Tcp);

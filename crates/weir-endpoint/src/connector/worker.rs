@@ -132,7 +132,12 @@ impl SessionSockets {
                 Some(StreamEvent::Connect(key, service)) => {
                     let now = context.clock.now();
                     let Some(report) = session.engine().describe_stream(now, key) else { continue };
-                    match targets.create_connect(now, &service, report.destination.as_ref()) {
+                    match targets.create_connect(
+                        now,
+                        &service,
+                        report.destination.as_ref(),
+                        session.create_address_policy(key),
+                    ) {
                         Ok(connect) => self.pump.start_connect(key, service, connect, thread_index),
                         Err(reason) => session.refuse_stream(now, key, reason),
                     }
@@ -160,6 +165,7 @@ impl SessionSockets {
             Err(error) => return session.refuse_stream(now, key, targets.record_failure(now, service, &error)),
         };
         attachment.socket.visit_socket(|_| targets.record_health(&service, true));
+        attachment.socket.get_addresses().inspect(|it| targets.watch_address(now, session, key, it.peer));
         session.accept_stream(now, key);
         let Some(mut report) = session.engine().describe_stream(now, key) else { return };
         self.pump.attach(context, key, Attachment { rate_limited_service: Some(service), ..attachment }, thread_index);

@@ -15,6 +15,7 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 use weir_directory::TargetAddress;
+use weir_proto::connector::AddressPolicy;
 use weir_transport::{Address, Resolver, local_socket, platform};
 
 use super::{AllowedNetwork, Target, is_refusal};
@@ -34,6 +35,8 @@ pub enum ConnectError {
     NoPort,
     #[error("connector.allowed_networks does not allow the address {0}")]
     NotAllowed(IpAddr),
+    #[error("the address {0} belongs to a service that the policy denies to this client")]
+    Excluded(SocketAddr),
     #[error("the site's DNS gave no answer: {0}")]
     Lookup(io::Error),
     #[error(transparent)]
@@ -80,9 +83,15 @@ impl TargetDialer {
         Self { target, networks, resolver, preferred_address: Mutex::default() }
     }
 
-    pub async fn connect(&self, target: &TargetAddress, purpose: Purpose<'_>) -> Result<ServiceSocket, ConnectError> {
+    /// Without `policy`, every allowed address is dialed.
+    pub async fn connect(
+        &self,
+        target: &TargetAddress,
+        policy: Option<AddressPolicy>,
+        purpose: Purpose<'_>,
+    ) -> Result<ServiceSocket, ConnectError> {
         let connect = async {
-            let socket = race_addresses(self.resolve_target(target).await?, purpose).await?;
+            let socket = race_addresses(self.resolve_target(target, policy).await?, purpose).await?;
             *self.preferred_address.lock() = Some(socket.address.ip());
             Ok(socket)
         };
@@ -94,16 +103,21 @@ impl TargetDialer {
     pub async fn open_flow(
         &self,
         target: &TargetAddress,
+        policy: Option<AddressPolicy>,
         source_port: Option<u16>,
         stream_count: usize,
     ) -> Result<ApplicationSocket, ConnectError> {
-        let addresses = self.resolve_target(target).await?;
+        let addresses = self.resolve_target(target, policy).await?;
         let open_socket = |&address| open_service_socket(address, source_port, stream_count);
         Ok(addresses[1..].iter().fold(open_socket(&addresses[0]), |result, it| result.or_else(|_| open_socket(it)))?)
     }
 
     /// Returns the allowed addresses of `target`, in the order in which to try them. There is at least one.
-    async fn resolve_target(&self, target: &TargetAddress) -> Result<Vec<SocketAddr>, ConnectError> {
+    async fn resolve_target(
+        &self,
+        target: &TargetAddress,
+        policy: Option<AddressPolicy>,
+    ) -> Result<Vec<SocketAddr>, ConnectError> {
         let text = target.to_string();
         // A scoped IPv6 address is no URL host.
         let mut addresses = match text.parse() {
@@ -117,8 +131,10 @@ impl TargetDialer {
         if let Some(networks) = &self.networks {
             addresses.retain(|address| networks.iter().any(|network| network.allows_address(address.ip())));
         }
+        let first_allowed = *addresses.first().ok_or(ConnectError::NotAllowed(first_address))?;
+        addresses.retain(|&address| policy.as_ref().is_none_or(|policy| policy.allows_address(address)));
         addresses.sort_by_key(|address| Some(address.ip()) != preferred_address);
-        if addresses.is_empty() { Err(ConnectError::NotAllowed(first_address)) } else { Ok(addresses) }
+        if addresses.is_empty() { Err(ConnectError::Excluded(first_allowed)) } else { Ok(addresses) }
     }
 }
 

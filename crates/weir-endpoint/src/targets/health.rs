@@ -37,7 +37,7 @@ impl HealthMonitor {
                 loop {
                     let permit = permits.acquire().await;
                     let interval = sleep(dialer.target.health_check_interval.unwrap_or(DEFAULT_INTERVAL));
-                    match dialer.connect(&address, Purpose::Probe).await.map(drop) {
+                    match dialer.connect(&address, None, Purpose::Probe).await.map(drop) {
                         Err(ConnectError::Shortage(_) | ConnectError::NoPort) => {}
                         result => drop(results.lock().insert(service.clone(), result)),
                     }

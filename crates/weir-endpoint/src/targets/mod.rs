@@ -10,6 +10,7 @@ mod system_resolver;
 use std::{
     collections::{BTreeMap, BTreeSet},
     io,
+    net::SocketAddr,
     sync::Arc,
     time::Duration,
 };
@@ -18,7 +19,8 @@ use parking_lot::{Mutex, RwLock};
 use weir_directory::{Destination, Directory, Name, Protocol, Service, ServiceHealth, TargetAddress};
 use weir_proto::{
     Instant,
-    connector::{ConnectorShared, ServiceLimits},
+    connector::{AddressPolicy, ConnectorSession, ConnectorShared, ServiceLimits},
+    endpoint::StreamKey,
     wire::Reason,
 };
 use weir_transport::Resolver;
@@ -111,6 +113,11 @@ struct ServiceTarget {
 }
 
 impl ServiceTarget {
+    /// Whether the client, and not an operator, has chosen the name that is dialed. The policy then covers its address.
+    fn is_name_unlisted(&self, destination: Option<&Destination>) -> bool {
+        self.address.is_none() && destination.is_some_and(|it| self.entry.is_wildcard_match(it))
+    }
+
     /// Returns the address if it is the only one that the service has, so that one connect shows the service's health.
     fn get_only_address(&self) -> Option<&TargetAddress> {
         let has_one_port = self.address.is_some() || self.entry.hosts.len() == 1;
@@ -196,15 +203,30 @@ impl Targets {
         self.connector.set_services(limits);
     }
 
+    /// Keeps the stream `key`, which is connected to `address`, under the policy for addresses if that covers it.
+    pub fn watch_address(&self, now: Instant, session: &mut ConnectorSession, key: StreamKey, address: SocketAddr) {
+        let Some(report) = session.engine().describe_stream(now, key) else { return };
+        if self
+            .table
+            .read()
+            .services
+            .get(&report.service)
+            .is_some_and(|it| it.is_name_unlisted(report.destination.as_ref()))
+        {
+            session.watch_resolved_address(now, key, address);
+        }
+    }
+
     /// Returns the reason if the stream must be refused.
     pub fn create_connect(
         &self,
         now: Instant,
         service: &Name,
         destination: Option<&Destination>,
+        policy: Option<AddressPolicy>,
     ) -> Result<(ConnectFuture, AttemptAddresses), Reason> {
         let table = self.table.read();
-        let ServiceTarget { entry, address, dialer, .. } =
+        let target @ ServiceTarget { entry, address, dialer, .. } =
             table.services.get(service).ok_or(Reason::ServiceNotConfigured)?;
         let owner = Owner { is_open: true, is_connector: true, ..Owner::default() };
         if let Some((name, record_type)) = destination.and_then(|it| Some((it.host().into(), it.record_type?))) {
@@ -216,19 +238,21 @@ impl Targets {
         }
         let (address, dialer) = (entry.select_address(address.as_ref(), destination), dialer.clone());
         let address = address.ok_or(Reason::ServiceNotConfigured)?;
+        let policy = policy.filter(|_| target.is_name_unlisted(destination));
         if table.port_retry_times.get(service).is_some_and(|&retry_at| now < retry_at) {
             return Err(Reason::ServiceLimit);
         }
         let (stream_count, addresses) = (self.connector.count_open_streams(), AttemptAddresses::default());
         if let Some(source_port) = destination.filter(|it| it.protocol == Protocol::Udp).map(|it| it.source_port) {
-            let open_flow =
-                async move { Ok(Attachment::new(dialer.open_flow(&address, source_port, stream_count).await?, owner)) };
+            let open_flow = async move {
+                Ok(Attachment::new(dialer.open_flow(&address, policy, source_port, stream_count).await?, owner))
+            };
             return Ok((Box::pin(open_flow), addresses));
         }
         let shared_addresses = addresses.clone();
         let future = Box::pin(async move {
             let purpose = Purpose::Stream(stream_count, &shared_addresses);
-            let ServiceSocket { socket, address, error } = dialer.connect(&address, purpose).await?;
+            let ServiceSocket { socket, address, error } = dialer.connect(&address, policy, purpose).await?;
             let socket = ApplicationSocket::with_peer_address(socket, Some(address));
             Ok(Attachment { socket_error: error, ..Attachment::new(socket, owner) })
         });
@@ -260,12 +284,15 @@ impl Targets {
             ConnectError::NoPort => {
                 self.table.write().port_retry_times.insert(service, now + PORT_RETRY_INTERVAL);
             }
-            ConnectError::Shortage(_) | ConnectError::NotAllowed(_) | ConnectError::Lookup(_) => {}
+            ConnectError::Shortage(_)
+            | ConnectError::NotAllowed(_)
+            | ConnectError::Excluded(_)
+            | ConnectError::Lookup(_) => {}
         }
         match error {
             ConnectError::Service(error) if error.kind() == io::ErrorKind::TimedOut => Reason::Timeout,
             ConnectError::Service(_) | ConnectError::Lookup(_) => Reason::ServiceDown,
-            ConnectError::NotAllowed(_) => Reason::AddressNotAllowed,
+            ConnectError::NotAllowed(_) | ConnectError::Excluded(_) => Reason::AddressNotAllowed,
             ConnectError::NoPort | ConnectError::Shortage(_) => Reason::ServiceLimit,
         }
     }

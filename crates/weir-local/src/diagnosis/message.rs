@@ -290,8 +290,8 @@ impl Diagnosis {
                  `allowed_networks`; tell the site's operator, or name a host if the service has wildcards or subnets."
             ),
             Reason::AddressNotAllowed => format!(
-                "The address of this host of {service} is not in its connector's `allowed_networks`; tell the site's \
-                 operator."
+                "The address of this host of {service} is not in its connector's `allowed_networks`, or belongs to \
+                 a service that the policy denies to you; tell the site's operator."
             ),
             Reason::SiteOffline => format!(
                 "The site of {service} is offline: none of its connectors is reachable; tell the site's operator."

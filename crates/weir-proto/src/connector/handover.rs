@@ -152,6 +152,8 @@ impl ConnectorSession {
             queued_at: _,
             statistics: _,
             driver_state: _,
+            // The driver finds them in its sockets.
+            resolved_addresses: _,
         } = self;
         let (transport, session) = (engine.capture_session(now, *key)?, &engine.sessions[*key]);
         let answers = session.subflows.iter().map(|it| it.answered_at).chain(session.outage().map(|it| it.answered_at));

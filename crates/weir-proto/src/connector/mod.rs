@@ -5,6 +5,7 @@
 //! worker also serves its sockets, so that lock is rarely contended. See `journal/connector-workers.md`.
 
 mod access;
+mod address_policy;
 mod admission;
 mod attachments;
 mod client_reports;
@@ -37,6 +38,7 @@ use slotmap::SlotMap;
 use weir_directory::{DirectoryError, Name, Update};
 
 pub use self::{
+    address_policy::AddressPolicy,
     client_reports::ClientReports,
     handover::Predecessor,
     parking::ParkingStatistics,

@@ -258,6 +258,7 @@ impl ConnectorSession {
         let event = self.engine.poll_event()?;
         if let StreamEvent::Closed(key, _, report) = &event {
             self.record_access(report);
+            self.resolved_addresses.remove(key);
             let mut services = self.shared.services.lock();
             services.stream_count -= 1;
             services.states.get_mut(&report.service).into_iter().for_each(|state| state.stream_count -= 1);

@@ -6,6 +6,7 @@
 use std::{
     any::Any,
     collections::BTreeMap,
+    net::SocketAddr,
     sync::{
         Arc,
         atomic::{AtomicU8, Ordering::Relaxed},
@@ -67,6 +68,8 @@ pub struct ConnectorSession {
     pub(super) parking_entry: Option<(ParkingKey, usize)>,
     /// The ticket of each stream that connects to its service or waits to.
     pub(super) connect_tickets: BTreeMap<StreamKey, u64>,
+    /// What each name below a wildcard has resolved to.
+    pub(super) resolved_addresses: BTreeMap<StreamKey, SocketAddr>,
     /// With the index of the worker that has the link.
     pub(super) teardowns: Vec<(u8, LinkCommand)>,
     /// The deadline that is queued, and the index of the worker that has it.
@@ -124,6 +127,7 @@ impl SessionHandle {
                 parking_entry: None,
                 last_used_at: now,
                 connect_tickets: BTreeMap::new(),
+                resolved_addresses: BTreeMap::new(),
                 teardowns: Vec::new(),
                 timer: (Instant::NEVER, 0),
                 queued_at: None,
@@ -283,6 +287,7 @@ impl ConnectorSession {
             };
             self.engine.streams[stream].is_outdated = is_outdated;
             outcome.into_iter().for_each(|outcome| self.engine.end_stream(now, stream, outcome));
+            self.enforce_address_policy(now, stream);
         }
         // A credential that is merely outdated loses its circuits. Its streams resume under the renewed one.
         self.destroy_circuits_where(now, |signed| directory.check_revocation(signed).err());

@@ -43,6 +43,10 @@ fn start_site(allowed_networks: &str) -> Deployment {
         ("a.plant.example", "10.20.0.1"),
         ("deep.b.plant.example", "10.20.0.2"),
         ("safety.plant.example", "10.20.0.9"),
+        ("alias.plant.example", "10.20.0.9"),
+        ("listed.example", "10.20.0.9"),
+        ("both.plant.example", "10.20.0.9"),
+        ("both.plant.example", "10.20.0.2"),
         ("outside.plant.example", "10.30.0.1"),
         ("loopback.plant.example", "127.0.0.1"),
         ("link.plant.example", "169.254.7.7"),
@@ -151,6 +155,59 @@ fn connector_checks_the_resolved_address_against_its_own_file() {
         let events = deployment.connector.read_events("stream_refused");
         events.iter().any(|it| it["destination"] == "link.plant.example:80" && it["reason"] == "address_not_allowed")
     });
+}
+
+#[test]
+fn alias_below_a_wildcard_does_not_reach_an_excluded_address() {
+    require_lab!();
+    let deployment = start_site("['10.20.0.0/16']");
+    let services = "
+        [[service]]
+        name = 'listed'
+        site = 'site'
+        hosts = ['listed.example']
+        port = 80
+        [[service]]
+        name = 'sensors'
+        site = 'site'
+        hosts = ['*.plant.example']
+        ports = ['80/udp', 6000]
+        [[service]]
+        name = 'alarms'
+        site = 'restricted'
+        hosts = ['10.20.0.8/30']
+        ports = ['80/udp']
+    ";
+    add_services(&deployment, services);
+    let (client, site) = (deployment.start_client("laptop"), &deployment.connector);
+    assert_eq!(open_socks(&client, "alias.plant.example", 80).err(), Some(NOT_ALLOWED_CODE));
+    for (host, port, expected) in [
+        ("alias.plant.example", 5000, "10.20.0.9 5000"),
+        ("both.plant.example", 80, "10.20.0.2 80"),
+        ("listed.example", 80, "10.20.0.9 80"),
+    ] {
+        assert_dialed(open_socks(&client, host, port).unwrap(), expected);
+    }
+
+    let output = read_output(&mut client.create_command(&["forward", "add", "alias.plant.example:80/udp", "0"]));
+    let socket = client.host.run(|| std::net::UdpSocket::bind("127.0.0.1:0").unwrap());
+    socket.send_to(b"a", output.split(' ').next().unwrap()).unwrap();
+    let refusal = &site.wait_for_events("stream_refused", 2)[1];
+    assert_eq!(refusal["destination"], "alias.plant.example:80/udp");
+    assert_eq!(refusal["reason"], "address_not_allowed");
+
+    // A later exclusion ends an open stream, whichever process of the connector has dialed it.
+    let _listener = site.host.run(|| TcpListener::bind("0.0.0.0:6000").unwrap());
+    let inherited = open_socks(&client, "alias.plant.example", 6000).unwrap();
+    read_output(&mut site.create_command(&["connector", "upgrade"]));
+    let streams = [inherited, open_socks(&client, "alias.plant.example", 6000).unwrap()];
+    add_services(
+        &deployment,
+        "[[service]]\nname = 'valves'\nsite = 'restricted'\nhosts = ['10.20.0.9']\nport = 6000\n",
+    );
+    for stream in streams {
+        assert_eq!(io::read_to_string(stream).unwrap_err().kind(), io::ErrorKind::ConnectionReset);
+    }
 }
 
 #[test]

@@ -57,6 +57,7 @@ impl ConnectorWorker {
                 if let Some(socket) = &stream.socket {
                     let descriptor = descriptors.next().ok_or(SnapshotError::Invalid("number of sockets"))?;
                     sockets.pump.restore_socket(&self.context, (key, stream), (socket, descriptor))?;
+                    socket.peer_address.inspect(|&address| self.targets.watch_address(now, session, key, address));
                 } else if stream.phase == PhaseSnapshot::Open {
                     // The predecessor served it from its own memory.
                     session.engine().end_stream(now, key, Outcome::Reset(Reason::ConnectorRestarting));

@@ -1,0 +1,56 @@
+//! Applies the policy to the address that a name below a wildcard resolves to.
+//!
+//! The site's DNS can give any host another name, so a wildcard must not reach an address that its user could not ask for.
+
+use std::{net::SocketAddr, sync::Arc};
+
+use weir_directory::{Destination, Directory, Protocol, SignedCredential};
+
+use super::ConnectorSession;
+use crate::{
+    Instant,
+    endpoint::StreamKey,
+    wire::{Outcome, Reason},
+};
+
+/// One client's access to addresses, in one version of the directory.
+pub struct AddressPolicy {
+    directory: Arc<Directory>,
+    signed_credential: Arc<SignedCredential>,
+    protocol: Protocol,
+}
+
+impl AddressPolicy {
+    /// Returns `false` if `address` belongs to a service that the client may not use.
+    pub fn allows_address(&self, address: SocketAddr) -> bool {
+        let destination = Destination::from_address(address.ip(), Some(address.port())).with_protocol(self.protocol);
+        let Ok(Some(service)) = self.directory.find_host(&destination) else { return true };
+        let groups = self.directory.get_policy_groups(&self.signed_credential.credential);
+        self.directory.authorize(&groups, service.as_str()).is_ok()
+    }
+}
+
+impl ConnectorSession {
+    /// Returns `None` if the stream has no destination, and so no name to resolve.
+    pub fn create_address_policy(&self, key: StreamKey) -> Option<AddressPolicy> {
+        let protocol = self.engine.streams.get(key)?.destination.as_ref()?.protocol;
+        let (directory, signed_credential) = (self.shared.get_directory()?, self.signed_credential.clone());
+        Some(AddressPolicy { directory, signed_credential, protocol })
+    }
+
+    /// Resets the stream whenever the policy, now or later, excludes the `address` that its name has resolved to.
+    pub fn watch_resolved_address(&mut self, now: Instant, key: StreamKey, address: SocketAddr) {
+        if self.engine.streams.get(key).is_some_and(|stream| stream.is_live()) {
+            self.resolved_addresses.insert(key, address);
+            self.enforce_address_policy(now, key);
+        }
+    }
+
+    pub(super) fn enforce_address_policy(&mut self, now: Instant, key: StreamKey) {
+        if let Some(&address) = self.resolved_addresses.get(&key)
+            && self.create_address_policy(key).is_some_and(|policy| !policy.allows_address(address))
+        {
+            self.engine.end_stream(now, key, Outcome::Reset(Reason::AddressNotAllowed));
+        }
+    }
+}
