@@ -3,7 +3,7 @@
 use std::{net::SocketAddr, sync::Arc};
 
 use tokio::net::TcpStream;
-use weir_directory::{Destination, Name, Protocol};
+use weir_directory::{Destination, Name};
 use weir_endpoint::{AttachError, Attached, Client};
 
 use crate::{
@@ -25,13 +25,17 @@ impl DeviceGateway {
         &self.gateway.client
     }
 
+    pub fn allows_other_users(&self) -> bool {
+        self.users.allows_everyone()
+    }
+
     pub fn create_flow_table(&self) -> FlowTable {
         FlowTable::new(self.client().clone(), self.users.clone(), 0)
     }
 
     /// Whether the owner of the application's TCP socket from `local` to `remote` may use the client. A refusal is logged.
     pub fn allows_socket(&self, local: SocketAddr, remote: SocketAddr) -> bool {
-        self.users.allows_socket(Protocol::Tcp, local, remote)
+        self.users.allows_socket(local, remote)
     }
 
     /// Returns once the service has accepted. A stream that starts with a foreign page's request is reset.

@@ -15,7 +15,7 @@ use tokio::time::{Instant, Interval, MissedTickBehavior, interval};
 use weir_directory::{Destination, Protocol};
 use weir_endpoint::{Client, Flow, FlowEvent};
 
-use crate::users::UserPolicy;
+use crate::users::{Owner, UserPolicy, check_owner};
 
 /// A quarter of a connector's default limit for one identity. A further flow replaces the one that was idle longest.
 const MAX_FLOW_COUNT: usize = 1024;
@@ -25,6 +25,7 @@ const SWEEP_INTERVAL: Duration = Duration::from_secs(5);
 /// A refused sender starts another flow, and so causes another log line, only after this time.
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// A port can pass to another user, so its owner is checked for each datagram from it, and this often for those to it.
+/// The slower search for other sockets with that port has this interval too.
 const OWNER_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 
 /// The addresses of an application's socket.
@@ -39,6 +40,7 @@ struct Entry {
     flow: Option<Flow>,
     created_at: Instant,
     used_at: Instant,
+    sender_inferred_at: Instant,
     has_received: Arc<AtomicBool>,
 }
 
@@ -59,10 +61,11 @@ impl<K: Clone + Eq + Hash> FlowTable<K> {
     }
 
     /// For a new flow, `create_route` returns its destination and the handler of its events. Returns `false` if it has
-    /// none, or if the socket's user may not use the client.
+    /// none, or if the socket's user may not use the client. `sender` is that user, if the kernel has named it.
     pub fn send_datagram<F: FnMut(FlowEvent<'_>) + Send + 'static>(
         &mut self,
         key: (FlowKey, K),
+        sender: Option<Owner>,
         data: &[u8],
         create_route: impl FnOnce() -> Option<(Destination, F)>,
     ) -> bool {
@@ -71,8 +74,18 @@ impl<K: Clone + Eq + Hash> FlowTable<K> {
             entry.flow.as_ref().is_some_and(|flow| !flow.has_ended()) || now - entry.created_at < RETRY_DELAY
         };
         if let Some(entry) = self.entries.get_mut(&key).filter(is_current) {
+            if sender.is_some_and(|sender| sender != Owner::Trusted) {
+                return false;
+            }
             entry.used_at = now;
-            entry.flow.take_if(|_| !self.users.is_socket_allowed(Protocol::Udp, local, remote));
+            let mut find_sender = || match now - entry.sender_inferred_at < OWNER_CHECK_INTERVAL {
+                true => self.users.find_receiver(local, remote),
+                false => {
+                    entry.sender_inferred_at = now;
+                    self.users.infer_sender(local, remote)
+                }
+            };
+            entry.flow.take_if(|_| !check_owner(sender.unwrap_or_else(&mut find_sender), Some(local)));
             return entry.flow.as_ref().inspect(|flow| flow.send_datagram(data)).is_some();
         }
         if self.entries.len() >= MAX_FLOW_COUNT {
@@ -81,24 +94,25 @@ impl<K: Clone + Eq + Hash> FlowTable<K> {
             oldest.iter().for_each(|key| drop(self.entries.remove(key)));
         }
         let has_received = Arc::<AtomicBool>::default();
-        let route = self.users.allows_socket(Protocol::Udp, local, remote).then(create_route).flatten();
+        let sender = sender.unwrap_or_else(|| self.users.infer_sender(local, remote));
+        let route = check_owner(sender, Some(local)).then(create_route).flatten();
         let flow = route.map(|(destination, mut handle_event)| {
-            let (users, has_received, mut checked_at) = (self.users.clone(), has_received.clone(), now);
+            let (users, has_received, mut checked_at) = (self.users.clone(), has_received.clone(), None::<Instant>);
             let mut destination = destination.with_protocol(Protocol::Udp);
             destination.source_port = Some(local.port());
             self.client.open_flow(destination, self.isolation_key, move |event| {
-                if checked_at.elapsed() >= OWNER_CHECK_INTERVAL {
-                    if !users.is_socket_allowed(Protocol::Udp, local, remote) {
+                if checked_at.is_none_or(|it| it.elapsed() >= OWNER_CHECK_INTERVAL) {
+                    if users.find_receiver(local, remote) != Owner::Trusted {
                         return;
                     }
-                    checked_at = Instant::now();
+                    checked_at = Some(Instant::now());
                 }
                 has_received.store(true, Relaxed);
                 handle_event(event);
             })
         });
         let is_sent = flow.as_ref().inspect(|flow| flow.send_datagram(data)).is_some();
-        self.entries.insert(key, Entry { flow, created_at: now, used_at: now, has_received });
+        self.entries.insert(key, Entry { flow, created_at: now, used_at: now, sender_inferred_at: now, has_received });
         is_sent
     }
 
@@ -112,7 +126,7 @@ impl<K: Clone + Eq + Hash> FlowTable<K> {
                 }
                 entry.flow.as_ref().is_some_and(|flow| !flow.has_ended())
                     && now.saturating_duration_since(entry.used_at) < IDLE_TIMEOUT
-                    && self.users.is_socket_allowed(Protocol::Udp, *local, *remote)
+                    && self.users.find_receiver(*local, *remote) == Owner::Trusted
             });
         }
         std::future::pending().await

@@ -28,6 +28,7 @@ pub use control::ControlClient;
 pub use device::DeviceGateway;
 pub use flows::{FlowKey, FlowTable};
 pub use listeners::{BindError, Interfaces, ListenAddresses, Listeners};
+pub use users::Owner;
 #[cfg(target_os = "linux")]
 pub use users::backlog::{WATCHER_COMMAND, watch_backlogs};
 

@@ -52,7 +52,7 @@ pub async fn relay_datagrams(
                 }
             }))
         };
-        flows.send_datagram((FlowKey { local: sender, remote: own_address }, header.into()), data, create_route);
+        flows.send_datagram((FlowKey { local: sender, remote: own_address }, header.into()), None, data, create_route);
     }
 }
 

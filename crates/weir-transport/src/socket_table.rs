@@ -75,6 +75,15 @@ impl SocketTable {
         self.find_entry(libc::IPPROTO_UDP, remote, local)
     }
 
+    /// Returns the UDP sockets of both address families that are bound to `port`. The kernel walks its whole table for this.
+    pub fn list_udp_sockets(&mut self, port: u16) -> io::Result<Vec<SocketEntry>> {
+        let mut entries = Vec::new();
+        for any in [IpAddr::from([0; 4]), IpAddr::from([0; 16])] {
+            entries.extend(self.query_sockets(libc::IPPROTO_UDP, (any, port).into(), (any, 0).into(), None)?);
+        }
+        Ok(entries)
+    }
+
     fn find_entry(&mut self, protocol: i32, local: SocketAddr, remote: SocketAddr) -> io::Result<Option<SocketEntry>> {
         let [local, remote] = [local, remote].map(|it| SocketAddr::new(it.ip().to_canonical(), it.port()));
         let mut query_interface =
@@ -94,7 +103,7 @@ impl SocketTable {
         Ok(entries)
     }
 
-    /// Without `interface_index`, it lists the open connections that have the port of `local`.
+    /// Without `interface_index`, it lists the open connections or the UDP sockets that have the port of `local`.
     fn query_sockets(
         &mut self,
         protocol: i32,
@@ -197,6 +206,7 @@ fn encode_request(protocol: i32, local: SocketAddr, remote: SocketAddr, interfac
     let family = if local.is_ipv4() { libc::AF_INET } else { libc::AF_INET6 };
     let (flags, attribute_mask, state_mask) = match interface_index {
         Some(_) => (libc::NLM_F_REQUEST, 1 << (INET_DIAG_INFO - 1), u32::MAX),
+        None if protocol == libc::IPPROTO_UDP => (libc::NLM_F_REQUEST | libc::NLM_F_DUMP, 0, u32::MAX),
         None => (libc::NLM_F_REQUEST | libc::NLM_F_DUMP, 0, 1 << TCP_ESTABLISHED | 1 << TCP_CLOSE_WAIT),
     };
     let fields: [&[u8]; 12] = [

@@ -16,6 +16,7 @@ mod metrics;
 mod packet;
 mod pool;
 mod protocol;
+mod sender_filter;
 mod session;
 mod splicer;
 

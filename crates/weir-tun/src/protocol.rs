@@ -47,6 +47,8 @@ pub struct Capture {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NetworkState {
     pub pool: Pool,
+    /// The device marks the datagrams of other users.
+    pub has_sender_filter: bool,
     /// The name servers of the computer, for the names that are not the network's.
     pub resolvers: Vec<SocketAddr>,
     /// Other links' routes. A change may mean that the computer has moved.

@@ -4,6 +4,7 @@ use std::{
     collections::BTreeSet,
     io,
     net::{IpAddr, SocketAddr},
+    os::fd::AsFd,
     pin::pin,
     sync::Arc,
     time::Duration,
@@ -15,7 +16,7 @@ use prometheus_client::registry::Registry;
 use tokio::{io::AsyncWrite, net::UnixStream, sync::watch, task::JoinSet, time::sleep};
 use weir_directory::{Destination, StateDirectory};
 use weir_endpoint::{BackgroundRuntime, FlowEvent};
-use weir_local::{DeviceGateway, FlowKey, FlowTable};
+use weir_local::{DeviceGateway, FlowKey, FlowTable, Owner};
 
 use crate::{
     Pool,
@@ -25,9 +26,10 @@ use crate::{
     device::{Device, DeviceSplicer},
     dns,
     metrics::Metrics,
-    packet::{MAX_PACKET_SIZE, build_datagram, build_port_unreachable},
+    packet::{MAX_PACKET_SIZE, Packet, Payload, build_datagram, build_port_unreachable},
     pool::Side,
     protocol::{self, Capture, NetworkState},
+    sender_filter::{MARK_SIZE, detach_filter},
     splicer::Event,
 };
 
@@ -95,10 +97,13 @@ async fn run_session(
     metrics: &Metrics,
 ) -> io::Result<()> {
     let (device, dns_sockets) = protocol::receive_descriptors(&mut socket).await?;
-    let device = Device::new(device)?;
     let (reader, mut writer) = socket.split();
     let mut states = pin!(protocol::receive_messages::<NetworkState>(reader));
     let state = states.next().await.ok_or(io::ErrorKind::UnexpectedEof)??;
+    if gateway.allows_other_users() && state.has_sender_filter {
+        detach_filter(device.as_fd())?;
+    }
+    let device = Device::new(device)?;
     let session = Arc::new(Session {
         gateway: gateway.clone(),
         metrics: metrics.clone(),
@@ -139,7 +144,8 @@ async fn run_session(
 impl Session {
     /// Returns only if the device fails.
     async fn serve_packets(self: &Arc<Self>, tasks: &mut JoinSet<()>) -> io::Error {
-        let (mut flows, mut buffer) = (self.gateway.create_flow_table(), vec![0; MAX_PACKET_SIZE]);
+        let (mut flows, mut buffer) = (self.gateway.create_flow_table(), vec![0; MAX_PACKET_SIZE + MARK_SIZE]);
+        let unmarked_sender = self.network.borrow().has_sender_filter.then_some(Owner::Trusted);
         loop {
             let size = tokio::select! {
                 biased;
@@ -155,14 +161,26 @@ impl Session {
                     while tasks.try_join_next().is_some() {}
                     tasks.spawn(serve_attempt(self.clone(), attempt));
                 }
-                Some(Event::Datagram(key, data)) => self.send_datagram(&mut flows, key, data),
-                Some(Event::Dropped(cause)) => self.metrics.record_drop(cause),
+                Some(Event::Datagram(key, data)) => self.send_datagram(&mut flows, key, unmarked_sender, data),
+                Some(Event::Dropped(cause)) => match Packet::parse(&buffer[..size + MARK_SIZE]) {
+                    Some(Packet { source: local, destination: remote, payload: Payload::Udp, .. }) => {
+                        self.metrics.record_drop("other_user");
+                        self.send_datagram(&mut flows, FlowKey { local, remote }, Some(Owner::Other), &[]);
+                    }
+                    _ => self.metrics.record_drop(cause),
+                },
                 None => {}
             }
         }
     }
 
-    fn send_datagram(&self, flows: &mut FlowTable, key @ FlowKey { local, remote }: FlowKey, data: &[u8]) {
+    fn send_datagram(
+        &self,
+        flows: &mut FlowTable,
+        key @ FlowKey { local, remote }: FlowKey,
+        sender: Option<Owner>,
+        data: &[u8],
+    ) {
         let create_route = || {
             // WebRTC binds its sockets to the address of another link. Only a local address can be bound.
             if self.pool.find_side(local.ip()).is_none() && std::net::UdpSocket::bind((local.ip(), 0)).is_err() {
@@ -180,7 +198,7 @@ impl Session {
             };
             Some((self.find_destination(remote)?, handle_event))
         };
-        if !flows.send_datagram((key, ()), data, create_route) {
+        if !flows.send_datagram((key, ()), sender, data, create_route) {
             self.device.send_packet(&build_port_unreachable(local, remote));
         }
     }

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use weir_directory::Protocol;
 use weir_transport::socket_table::SocketTable;
 
-use super::Owner;
+use super::{Owner, log_failure};
 
 pub struct OwnerFinder {
     table: Mutex<SocketTable>,
@@ -27,6 +27,12 @@ impl OwnerFinder {
 
     pub(super) fn find_owner(&self, local: SocketAddr, remote: SocketAddr) -> Owner {
         self.find_protocol_owner(Protocol::Tcp, local, remote)
+    }
+
+    /// Whether only trusted users have a UDP socket with `port`. One at another address can choose its datagrams' source.
+    pub(super) fn is_udp_port_private(&self, port: u16) -> bool {
+        let entries = log_failure(self.table.lock().list_udp_sockets(port));
+        entries.is_some_and(|entries| entries.iter().all(|entry| [0, get_own_user_id()].contains(&entry.user_id)))
     }
 
     pub(super) fn find_protocol_owner(&self, protocol: Protocol, local: SocketAddr, remote: SocketAddr) -> Owner {

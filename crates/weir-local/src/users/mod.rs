@@ -24,8 +24,9 @@ use self::portable::OwnerFinder;
 const NO_OWNER_MESSAGE: &str =
     "the system does not name the owner of a local socket; client.allow_other_users = true accepts every local user";
 
+/// Whose a socket is.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-enum Owner {
+pub enum Owner {
     /// The client's user, or the system, which can read the client's keys anyway and mounts file shares.
     Trusted,
     Other,
@@ -58,14 +59,27 @@ impl UserPolicy {
         self.watcher.as_ref().and_then(|watcher| log_failure(watcher.add_listener(listener)));
     }
 
-    /// Like [`Self::allows_peer`], for the open socket of an application from `local` to `remote`.
-    pub fn allows_socket(&self, protocol: Protocol, local: SocketAddr, remote: SocketAddr) -> bool {
-        check_owner(self.find_socket_owner(protocol, local, remote), Some(local))
+    pub fn allows_everyone(&self) -> bool {
+        self.allows_everyone
     }
 
-    /// Like [`Self::allows_socket`], without a log line.
-    pub fn is_socket_allowed(&self, protocol: Protocol, local: SocketAddr, remote: SocketAddr) -> bool {
-        self.find_socket_owner(protocol, local, remote) == Owner::Trusted
+    /// Like [`Self::allows_peer`], for the open TCP socket of an application from `local` to `remote`.
+    pub fn allows_socket(&self, local: SocketAddr, remote: SocketAddr) -> bool {
+        check_owner(self.find_socket_owner(Protocol::Tcp, local, remote), Some(local))
+    }
+
+    /// Returns the owner of the socket that would receive a datagram from `remote` to `local`.
+    pub(crate) fn find_receiver(&self, local: SocketAddr, remote: SocketAddr) -> Owner {
+        self.find_socket_owner(Protocol::Udp, local, remote)
+    }
+
+    /// A datagram does not name its socket, so it counts as another user's if one has its source port too.
+    pub(crate) fn infer_sender(&self, local: SocketAddr, remote: SocketAddr) -> Owner {
+        match (self.find_receiver(local, remote), &self.finder) {
+            #[cfg(target_os = "linux")]
+            (Owner::Trusted, Some(finder)) if !finder.is_udp_port_private(local.port()) => Owner::Other,
+            (owner, _) => owner,
+        }
     }
 
     /// Only Linux names an owner fast enough to be asked for each datagram.
@@ -101,7 +115,7 @@ impl UserPolicy {
 }
 
 /// Any user can make an owner unknown, by resetting the connection before it is accepted.
-fn check_owner(owner: Owner, address: Option<SocketAddr>) -> bool {
+pub(crate) fn check_owner(owner: Owner, address: Option<SocketAddr>) -> bool {
     if owner != Owner::Trusted {
         let peer_address = address.map(tracing::field::display);
         tracing::warn!(event = "other_user_refused", peer_address, is_owner_known = owner == Owner::Other);

@@ -32,6 +32,7 @@ use crate::{
     packet::MAX_PACKET_SIZE,
     pool::Side,
     protocol::{self, Capture, MAX_DOMAIN_COUNT, NetworkState},
+    sender_filter,
 };
 
 const DEVICE_NAME: &str = "weir0";
@@ -60,7 +61,7 @@ pub async fn serve_helper(options: HelperOptions, stop: impl Future<Output = ()>
     let serve_clients = async {
         loop {
             let socket = accept_client(&listener, options).await?;
-            if let Err(error) = serve_client(socket, options.pool).await {
+            if let Err(error) = serve_client(socket, options).await {
                 tracing::warn!(event = "tun_failed", %error);
             }
         }
@@ -83,7 +84,7 @@ async fn accept_client(listener: &UnixListener, options: HelperOptions) -> io::R
     }
 }
 
-async fn serve_client(socket: UnixStream, pool: Pool) -> io::Result<()> {
+async fn serve_client(socket: UnixStream, HelperOptions { user_id, pool }: HelperOptions) -> io::Result<()> {
     let add_dns_sockets = |descriptor| {
         let mut sockets = bind_dns_sockets(pool.get_address(Side::Application, false))?;
         sockets.extend(bind_dns_sockets(LOOPBACK_SERVER.into())?);
@@ -96,6 +97,10 @@ async fn serve_client(socket: UnixStream, pool: Pool) -> io::Result<()> {
             return Ok(());
         }
     };
+    // Root of a container may create a device, and load no filter.
+    let filter = sender_filter::attach_filter(descriptor.as_fd(), user_id);
+    let has_sender_filter =
+        filter.inspect_err(|error| tracing::warn!(event = "tun_filter_unavailable", %error)).is_ok();
     let descriptors: Vec<_> = [descriptor.as_fd()].into_iter().chain(dns_sockets.iter().map(AsFd::as_fd)).collect();
     match protocol::send_descriptors(&socket, &descriptors).await {
         // The peer only checked that the helper runs.
@@ -104,7 +109,7 @@ async fn serve_client(socket: UnixStream, pool: Pool) -> io::Result<()> {
     }
     // The ports must close with the client.
     drop(dns_sockets);
-    let result = follow_client(socket, pool).await;
+    let result = follow_client(socket, pool, has_sender_filter).await;
     let restoration = restore_resolver();
     // The resets of a client that has ended are still in the device.
     let device = Device::new(descriptor)?;
@@ -145,7 +150,7 @@ fn bind_dns_sockets(address: IpAddr) -> io::Result<Vec<Socket>> {
 }
 
 /// Applies the client's captures to each state of the network, until the client ends.
-async fn follow_client(mut socket: UnixStream, pool: Pool) -> io::Result<()> {
+async fn follow_client(mut socket: UnixStream, pool: Pool, has_sender_filter: bool) -> io::Result<()> {
     let (reader, mut writer) = socket.split();
     let (mut captures, monitor) = (pin!(protocol::receive_messages::<Capture>(reader)), RouteMonitor::open()?);
     let (server, mut table) = (pool.get_address(Side::Application, false), RouteTable::read().await?);
@@ -174,8 +179,13 @@ async fn follow_client(mut socket: UnixStream, pool: Pool) -> io::Result<()> {
             previous_error = error;
         }
         let is_configured = capture.is_some() && previous_error.is_none();
-        let state =
-            NetworkState { pool, resolvers: resolver.servers, routes: table.other_routes.clone(), is_configured };
+        let state = NetworkState {
+            pool,
+            has_sender_filter,
+            resolvers: resolver.servers,
+            routes: table.other_routes.clone(),
+            is_configured,
+        };
         if sent_state.replace(state.clone()).as_ref() != Some(&state) {
             protocol::send_message(&mut writer, &state).await?;
         }

@@ -211,38 +211,11 @@ fn install_starts_a_protected_copy_and_uninstall_removes_it() {
     assert!(run_command(&["tun", "install", "--pool", "100.99.0.0/20"]).contains("65534"));
     client.wait_for_metric("weir_client_tun_active", 1.0);
     assert!(resolve_name(&client, "app.corp.example").unwrap().to_string().starts_with("100.99."));
+    assert!(!client.host.run(|| fs::read_to_string("/run/log").unwrap()).contains("tun_filter_unavailable"));
     let list_files =
         || read_output(client.host.command("find").args(["/etc/systemd/system", "/usr/local", "-type", "f"]));
     assert_eq!(list_files(), "/etc/systemd/system/weir-tun.service\n/usr/local/libexec/weir-tun\n");
     run_command(&["tun", "uninstall"]);
     wait_until("the device has gone", || !is_captured(&client, "10.20.0.1"));
     assert_eq!((list_files().as_str(), resolve_name(&client, "app.corp.example")), ("", None));
-}
-
-/// An open bug, `journal/bugs/udp-owner.md`.
-#[test]
-#[ignore = "it fails until the bug is fixed"]
-fn another_user_cannot_send_from_a_shared_udp_port() {
-    let (deployment, client) = start_site();
-    let _helper = start_helper(&client);
-    let service = deployment.connector.host.run(|| std::net::UdpSocket::bind("10.20.0.1:80").unwrap());
-    let _trusted_socket = client.host.run(|| {
-        let socket = rustix::net::socket(AddressFamily::INET, SocketType::DGRAM, None).unwrap();
-        rustix::net::sockopt::set_socket_reuseaddr(&socket, true).unwrap();
-        rustix::net::bind(&socket, &SocketAddr::from(([198, 19, 0, 1], 5000))).map(|()| socket).unwrap()
-    });
-    let script = "from socket import *; s = socket(type=SOCK_DGRAM); s.setsockopt(SOL_SOCKET, SO_REUSEADDR, 1); \
-                  s.bind(('', 5000)); s.sendto(b'a', ('10.20.0.1', 80))";
-    read_output(client.host.command("setpriv").args([
-        "--reuid",
-        &OTHER_USER_ID.to_string(),
-        "/usr/bin/python3",
-        "-c",
-        script,
-    ]));
-    service.set_nonblocking(true).unwrap();
-    wait_until("the client refuses the datagram", || {
-        assert!(service.recv(&mut [0]).is_err(), "the other user's datagram has arrived");
-        !client.read_events("other_user_refused").is_empty()
-    });
 }

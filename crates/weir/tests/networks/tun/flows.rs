@@ -3,9 +3,12 @@
 use std::{
     io::{ErrorKind, Read, Write},
     net::UdpSocket,
+    process::Command,
     thread,
     time::Duration,
 };
+
+use rustix::net::{AddressFamily, SocketType};
 
 use super::*;
 
@@ -139,6 +142,91 @@ fn closed_unlisted_and_denied_ports_are_refused() {
     application.socket.set_read_timeout(Some(TIMEOUT)).unwrap();
     assert_refused(&application);
     assert!(log.try_iter().all(|(_, data)| data == b"allowed"));
+}
+
+/// Returns a socket of root with the port 5000, which it lets other users share.
+fn bind_shared_port(client: &HostedNode, ip: [u8; 4]) -> UdpSocket {
+    client.host.run(|| {
+        let socket = rustix::net::socket(AddressFamily::INET, SocketType::DGRAM, None).unwrap();
+        rustix::net::sockopt::set_socket_reuseaddr(&socket, true).unwrap();
+        rustix::net::bind(&socket, &SocketAddr::from((ip, 5000))).map(|()| socket.into()).unwrap()
+    })
+}
+
+/// The command sends a datagram from the port 5000, and closes its socket at the end of its input.
+fn create_sender_command(client: &HostedNode, user_id: &str, address: SocketAddr) -> Command {
+    let script = format!(
+        "from socket import *; s = socket(type=SOCK_DGRAM); s.setsockopt(SOL_SOCKET, SO_REUSEADDR, 1); s.bind(('', 5000)); \
+         s.sendto(b'user {user_id}', ('{}', {})); open(0).read()",
+        address.ip(),
+        address.port()
+    );
+    let mut command = client.host.command("setpriv");
+    command.args(["--reuid", user_id, "/usr/bin/python3", "-c", &script]).stdin(Stdio::null());
+    command
+}
+
+#[test]
+fn another_user_cannot_send_from_a_shared_udp_port() {
+    require_lab!();
+    let (deployment, client) = start_site();
+    let (_helper, log) = (start_helper(&client), start_echo(&deployment.connector.host, "10.20.0.1:80"));
+    let (address, socket) = (resolve_address(&client, "10.20.0.1", 80), bind_shared_port(&client, [198, 19, 0, 1]));
+    // While the client is stopped, the other user's socket closes before any lookup.
+    client.send_signal(Signal::STOP);
+    read_output(&mut create_sender_command(&client, "65534", address));
+    client.send_signal(Signal::CONT);
+    client.wait_for_events("other_user_refused", 1);
+
+    // Nor does the datagram join an open flow.
+    socket.connect(address).unwrap();
+    let application = Application { socket, header: Vec::new(), _control: None };
+    wait_until("the refusal has expired", || application.socket.send(b"root").is_ok() && log.try_recv().is_ok());
+    read_output(&mut create_sender_command(&client, "65534", address));
+    wait_until("both datagrams are counted", || {
+        client.host.run(|| client.read_metrics())[r#"weir_client_tun_drops_total{cause="other_user"}"#] == 2.0
+    });
+    application.socket.take_error().unwrap();
+    application.assert_echo(b"root");
+
+    let _socket = bind_shared_port(&client, [127, 0, 0, 1]);
+    let mut sender = create_sender_command(&client, "65534", add_forward(&client, "10.20.0.1:80/udp"));
+    let _sender = Process::spawn(sender.stdin(Stdio::piped()));
+    client.wait_for_events("other_user_refused", 2);
+    assert!(log.try_iter().all(|(_, data)| data == b"root"));
+}
+
+#[test]
+fn datagram_of_a_closed_socket_arrives() {
+    require_lab!();
+    let (deployment, client) = start_site();
+    let (_helper, log) = (start_helper(&client), start_echo(&deployment.connector.host, "[::]:80"));
+    for host in ["app.corp.example", "fd20::1"] {
+        let address = resolve_address(&client, host, 80);
+        client.send_signal(Signal::STOP);
+        Application::connect(&client, address).send_datagram(host.as_bytes());
+        client.send_signal(Signal::CONT);
+        assert_eq!(log.recv_timeout(TIMEOUT).unwrap().1, host.as_bytes());
+    }
+}
+
+#[test]
+fn helper_admits_its_user_and_the_client_can_admit_all() {
+    require_lab!();
+    let (deployment, mut client) = start_site();
+    let log = start_echo(&deployment.connector.host, "10.20.0.1:80");
+    allow_device(&client);
+    let _helper = Process::spawn(&mut client.create_command(&["tun", "serve", "--user", "1234"]));
+    let send_as_user = |client: &HostedNode, user_id: &str| {
+        wait_until("the client has the device", || is_captured(client, "10.20.0.1"));
+        read_output(&mut create_sender_command(client, user_id, ([10, 20, 0, 1], 80).into()));
+        String::from_utf8(log.recv_timeout(TIMEOUT).unwrap().1).unwrap()
+    };
+    assert_eq!(send_as_user(&client, "1234"), "user 1234");
+    client.add_settings("client.allow_other_users = true\n");
+    client.start();
+    client.wait_for_metric("weir_client_tun_active", 1.0);
+    assert_eq!(send_as_user(&client, "1235"), "user 1235");
 }
 
 #[test]
