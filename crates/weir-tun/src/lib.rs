@@ -1,6 +1,6 @@
 //! A TUN device with split DNS, through which any program reaches a service by its real name or address.
 //!
-//! A small privileged [helper](serve_helper) creates the device and the DNS sockets, hands them to the client, and keeps
+//! A small privileged [helper](serve_helper) creates the device, hands it to the client, routes DNS queries, and keeps
 //! the routes and the resolver's settings current. The [client's side](Tun) answers DNS with synthetic addresses, and
 //! splices each TCP connection to a kernel socket of its own, so every promise of the other interfaces holds unchanged.
 #![cfg(target_os = "linux")]
@@ -13,6 +13,7 @@ mod dns;
 mod handshake;
 mod helper;
 mod metrics;
+mod names;
 mod packet;
 mod pool;
 mod protocol;

@@ -23,21 +23,20 @@ use tokio::{
     net::{UnixListener, UnixStream},
 };
 
-use crate::Pool;
+use crate::{Pool, names::CapturedNames};
 
 /// An abstract name belongs to the network namespace, as the device does, and leaves no file behind.
 const SOCKET_NAME: &str = "weir-tun";
-/// The device, and two addresses with a UDP and a TCP socket each.
-const MAX_DESCRIPTOR_COUNT: usize = 5;
+/// The device, and a UDP and a TCP socket for DNS.
+const MAX_DESCRIPTOR_COUNT: usize = 3;
 const MAX_MESSAGE_SIZE: u64 = 4 << 20;
-/// systemd-resolved accepts no more for one link.
-pub const MAX_DOMAIN_COUNT: usize = 256;
 
 /// From the client: what it serves.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Capture {
-    /// The resolver sends these names and those below them to the client.
+    /// The resolver sends these names and those below them to the helper.
     pub domains: BTreeSet<String>,
+    pub names: CapturedNames,
     pub subnets: BTreeSet<IpNet>,
     /// The addresses that the client itself dials.
     pub excluded_addresses: BTreeSet<IpAddr>,
@@ -49,7 +48,7 @@ pub struct NetworkState {
     pub pool: Pool,
     /// The device marks the datagrams of other users.
     pub has_sender_filter: bool,
-    /// The name servers of the computer, for the names that are not the network's.
+    /// The name servers of the computer. A change may mean that a relay has another address.
     pub resolvers: Vec<SocketAddr>,
     /// Other links' routes. A change may mean that the computer has moved.
     pub routes: BTreeSet<(IpNet, Option<IpAddr>)>,

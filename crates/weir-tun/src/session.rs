@@ -117,7 +117,7 @@ async fn run_session(
     let (mut dns_servers, mut tasks) = (JoinSet::new(), JoinSet::new());
     dns_sockets
         .into_iter()
-        .try_for_each(|descriptor| dns::start_server(&mut dns_servers, &session, descriptor.into()))?;
+        .try_for_each(|descriptor| dns::start_server(&mut dns_servers, &session, session.pool, descriptor.into()))?;
     let follow_network = states.try_for_each(async |state| {
         if state.is_configured && metrics.is_active.set(1) == 0 {
             tracing::info!(event = "tun_started", pool = %state.pool);

@@ -1,4 +1,4 @@
-//! Decides the reply to a query.
+//! The client's server, which decides the reply to a query.
 
 use std::{io, time::Duration};
 
@@ -6,17 +6,31 @@ use simple_dns::{RCODE, TYPE};
 use tokio::{io::AsyncReadExt, time::timeout};
 use weir_directory::{DOMAIN_SUFFIX, Destination, HostPattern, RecordType};
 
-use super::message::Query;
+use super::{Responder, message::Query};
 use crate::session::Session;
 
 /// A stub resolver gives up after 5 s and asks again, which an unknown name should not need.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(3);
-const SITE_TIMEOUT: Duration = Duration::from_secs(20);
+pub const SITE_TIMEOUT: Duration = Duration::from_secs(20);
 /// Any web page can make up names below a wildcard. From this use of the pool on, a new one must exist at its site.
 const MAX_UNCHECKED_PERCENT: usize = 25;
 
+impl Responder for Session {
+    async fn answer_request(&self, request: &[u8], is_udp: bool) -> Option<Vec<u8>> {
+        let Some(query) = Query::parse(request, is_udp) else {
+            self.record_drop("malformed_dns");
+            return None;
+        };
+        Some(answer_query(self, &query).await.unwrap_or_else(|| query.reply_without_records(RCODE::Refused)))
+    }
+
+    fn record_drop(&self, cause: &'static str) {
+        self.metrics.record_drop(cause);
+    }
+}
+
 /// Returns `None` if the name is not the network's.
-pub async fn answer_query(session: &Session, query: &Query<'_>) -> Option<Vec<u8>> {
+async fn answer_query(session: &Session, query: &Query<'_>) -> Option<Vec<u8>> {
     let (client, name) = (session.gateway.client(), query.name.as_str());
     if let Some(address) = query.get_reverse_address().filter(|address| session.pool.subnet().contains(address)) {
         return Some(match session.address_book.lock().get_name(address) {
@@ -30,24 +44,21 @@ pub async fn answer_query(session: &Session, query: &Query<'_>) -> Option<Vec<u8
         Some(TYPE::TXT) => Some(RecordType::Txt),
         _ => None,
     };
-    if let Some(service) = name.strip_suffix(DOMAIN_SUFFIX) {
-        let has_service = || client.get_directory().contents().services.get(service).is_some();
-        if !has_service() {
-            let _ = timeout(FETCH_TIMEOUT, client.fetch_directory()).await;
-        }
-        if !has_service() {
-            return Some(query.reply_without_records(RCODE::NameError));
-        }
-    } else {
-        let directory = client.get_directory();
-        let is_listed = match record_type {
-            Some(_) => directory.match_record_name(name).next().is_some(),
-            None => directory.match_host(name).next().is_some(),
-        };
-        if !is_listed || name.parse::<std::net::IpAddr>().is_ok() || session.infrastructure_hosts.lock().contains(name)
-        {
-            return None;
-        }
+    if name.parse::<std::net::IpAddr>().is_ok() || session.infrastructure_hosts.lock().contains(name) {
+        return None;
+    }
+    let service = name.strip_suffix(DOMAIN_SUFFIX);
+    let is_listed = || match (client.get_directory(), service, record_type) {
+        (directory, Some(service), _) => directory.contents().services.get(service).is_some(),
+        (directory, None, Some(_)) => directory.match_record_name(name).next().is_some(),
+        (directory, None, None) => directory.match_host(name).next().is_some(),
+    };
+    // An idle client's directory may be old.
+    if !is_listed() {
+        let _ = timeout(FETCH_TIMEOUT, client.fetch_directory()).await;
+    }
+    if !is_listed() {
+        return service.map(|_| query.reply_without_records(RCODE::NameError));
     }
     let result = match record_type {
         Some(record_type) => query_site(session, name, record_type).await.map(|it| query.reply_with_records(&it)),

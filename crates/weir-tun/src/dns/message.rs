@@ -95,6 +95,10 @@ impl<'a> Query<'a> {
     }
 }
 
+pub fn has_response_code(reply: &[u8], code: RCODE) -> bool {
+    simple_dns::header_buffer::rcode(reply).is_ok_and(|it| it == code)
+}
+
 #[cfg(test)]
 mod tests {
     use simple_dns::{Question, rdata::SRV};

@@ -1,12 +1,11 @@
-//! The DNS server for the computer's resolver. It answers the network's names, and forwards all others.
+//! The DNS servers. The helper's routes each query of the computer's resolver, and the client's answers the network's names.
 
 mod answer;
 pub mod message;
+pub mod router;
 
 use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 
-use futures_util::future::select_ok;
-use simple_dns::RCODE;
 use socket2::{Socket, Type};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -15,44 +14,51 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use self::{answer::answer_query, message::Query};
-use crate::{pool::Side, session::Session};
+use crate::{Pool, pool::Side};
 
+pub const DNS_PORT: u16 = 53;
 /// For each socket, of queries that wait for another server and of TCP connections.
 const MAX_TASK_COUNT: usize = 512;
 const MAX_MESSAGE_SIZE: usize = 4096;
-/// Below the 5 s after which a stub resolver turns to its next server.
-const FORWARD_TIMEOUT: Duration = Duration::from_secs(4);
-/// The delay before the next of the computer's servers is asked too.
-const FORWARD_STAGGER: Duration = Duration::from_millis(500);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 const ERROR_DELAY: Duration = Duration::from_millis(50);
 
+pub trait Responder: Send + Sync + 'static {
+    /// Returns `None` if the request gets no reply.
+    fn answer_request(&self, request: &[u8], is_udp: bool) -> impl Future<Output = Option<Vec<u8>>> + Send;
+    fn record_drop(&self, cause: &'static str);
+}
+
 /// `socket` is a bound UDP socket or a TCP listener, and does not block.
-pub fn start_server(tasks: &mut JoinSet<()>, session: &Arc<Session>, socket: Socket) -> io::Result<()> {
+pub fn start_server(
+    tasks: &mut JoinSet<()>,
+    responder: &Arc<impl Responder>,
+    pool: Pool,
+    socket: Socket,
+) -> io::Result<()> {
     match socket.r#type()? {
-        Type::DGRAM => tasks.spawn(serve_udp(session.clone(), UdpSocket::from_std(socket.into())?.into())),
-        _ => tasks.spawn(serve_tcp(session.clone(), TcpListener::from_std(socket.into())?)),
+        Type::DGRAM => tasks.spawn(serve_udp(responder.clone(), pool, UdpSocket::from_std(socket.into())?.into())),
+        _ => tasks.spawn(serve_tcp(responder.clone(), pool, TcpListener::from_std(socket.into())?)),
     };
     Ok(())
 }
 
 /// Whether a request from `peer` may start a task. A neighbor on the network can reach the device's address too.
-fn admit_request(session: &Session, tasks: &mut JoinSet<()>, peer: SocketAddr) -> bool {
+fn admit_request(responder: &impl Responder, pool: Pool, tasks: &mut JoinSet<()>, peer: SocketAddr) -> bool {
     while tasks.try_join_next().is_some() {}
-    let is_local = peer.ip().is_loopback() || session.pool.find_side(peer.ip()) == Some(Side::Application);
+    let is_local = peer.ip().is_loopback() || pool.find_side(peer.ip()) == Some(Side::Application);
     let cause = if is_local { (tasks.len() >= MAX_TASK_COUNT).then_some("dns_limit") } else { Some("foreign_source") };
-    cause.inspect(|cause| session.metrics.record_drop(cause)).is_none()
+    cause.inspect(|cause| responder.record_drop(cause)).is_none()
 }
 
-async fn serve_udp(session: Arc<Session>, socket: Arc<UdpSocket>) {
+async fn serve_udp(responder: Arc<impl Responder>, pool: Pool, socket: Arc<UdpSocket>) {
     let (mut tasks, mut buffer) = (JoinSet::new(), [0; MAX_MESSAGE_SIZE]);
     loop {
         match socket.recv_from(&mut buffer).await {
-            Ok((size, peer)) if admit_request(&session, &mut tasks, peer) => {
-                let (session, socket, request) = (session.clone(), socket.clone(), buffer[..size].to_vec());
+            Ok((size, peer)) if admit_request(&*responder, pool, &mut tasks, peer) => {
+                let (responder, socket, request) = (responder.clone(), socket.clone(), buffer[..size].to_vec());
                 tasks.spawn(async move {
-                    if let Some(reply) = handle_request(&session, &request, true).await {
+                    if let Some(reply) = responder.answer_request(&request, true).await {
                         let _ = socket.send_to(&reply, peer).await;
                     }
                 });
@@ -63,15 +69,15 @@ async fn serve_udp(session: Arc<Session>, socket: Arc<UdpSocket>) {
     }
 }
 
-async fn serve_tcp(session: Arc<Session>, listener: TcpListener) {
+async fn serve_tcp(responder: Arc<impl Responder>, pool: Pool, listener: TcpListener) {
     let mut tasks = JoinSet::new();
     loop {
         match listener.accept().await {
-            Ok((mut socket, peer)) if admit_request(&session, &mut tasks, peer) => {
-                let session = session.clone();
+            Ok((mut socket, peer)) if admit_request(&*responder, pool, &mut tasks, peer) => {
+                let responder = responder.clone();
                 tasks.spawn(async move {
                     while let Ok(Ok(request)) = timeout(IDLE_TIMEOUT, read_message(&mut socket)).await
-                        && let Some(reply) = handle_request(&session, &request, false).await
+                        && let Some(reply) = responder.answer_request(&request, false).await
                         && let Ok(Ok(())) = timeout(IDLE_TIMEOUT, write_message(&mut socket, &reply)).await
                     {
                     }
@@ -79,49 +85,6 @@ async fn serve_tcp(session: Arc<Session>, listener: TcpListener) {
             }
             Ok(_) => {}
             Err(_) => sleep(ERROR_DELAY).await,
-        }
-    }
-}
-
-async fn handle_request(session: &Session, request: &[u8], is_udp: bool) -> Option<Vec<u8>> {
-    let Some(query) = Query::parse(request, is_udp) else {
-        session.metrics.record_drop("malformed_dns");
-        return None;
-    };
-    if let Some(reply) = answer_query(session, &query).await {
-        return Some(reply);
-    }
-    let resolvers = session.network.borrow().resolvers.clone();
-    let attempts = (0..).zip(resolvers).map(|(index, resolver)| {
-        Box::pin(async move {
-            if index > 0 {
-                sleep(FORWARD_STAGGER * index).await;
-            }
-            forward_request(resolver, request, is_udp).await
-        })
-    });
-    let attempts: Vec<_> = attempts.collect();
-    let reply = match attempts.is_empty() {
-        true => None,
-        false => timeout(FORWARD_TIMEOUT, select_ok(attempts)).await.ok().and_then(Result::ok),
-    };
-    Some(reply.map_or_else(|| query.reply_without_records(RCODE::ServerFailure), |(reply, _)| reply))
-}
-
-async fn forward_request(resolver: SocketAddr, request: &[u8], is_udp: bool) -> io::Result<Vec<u8>> {
-    if !is_udp {
-        let mut socket = TcpStream::connect(resolver).await?;
-        write_message(&mut socket, request).await?;
-        return read_message(&mut socket).await;
-    }
-    let socket = UdpSocket::bind(if resolver.is_ipv4() { "0.0.0.0:0" } else { "[::]:0" }).await?;
-    socket.connect(resolver).await?;
-    socket.send(request).await?;
-    loop {
-        let mut reply = Vec::with_capacity(u16::MAX.into());
-        socket.recv_buf(&mut reply).await?;
-        if reply.starts_with(&request[..2]) {
-            return Ok(reply);
         }
     }
 }

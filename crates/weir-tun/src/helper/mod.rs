@@ -9,6 +9,7 @@ use std::{
     net::{IpAddr, SocketAddr},
     os::fd::{AsFd, OwnedFd},
     pin::pin,
+    sync::Arc,
     time::Duration,
 };
 
@@ -16,6 +17,7 @@ use futures_util::TryStreamExt;
 use socket2::{Domain, Socket, Type};
 use tokio::{
     net::{UnixListener, UnixStream},
+    task::JoinSet,
     time::sleep,
 };
 use weir_directory::Destination;
@@ -23,15 +25,20 @@ use weir_directory::Destination;
 pub use self::resolver::restore_resolver;
 use self::{
     program::run_ip,
-    resolver::{DNS_PORT, LOOPBACK_SERVER, ResolverState},
+    resolver::{LOOPBACK_SERVER, ResolverState},
     routes::{RouteMonitor, RouteTable},
 };
 use crate::{
     Pool,
     device::Device,
+    dns::{
+        self, DNS_PORT,
+        router::{CLIENT_SERVER, Router},
+    },
+    names::MAX_DOMAIN_COUNT,
     packet::MAX_PACKET_SIZE,
     pool::Side,
-    protocol::{self, Capture, MAX_DOMAIN_COUNT, NetworkState},
+    protocol::{self, Capture, NetworkState},
     sender_filter,
 };
 
@@ -85,10 +92,13 @@ async fn accept_client(listener: &UnixListener, options: HelperOptions) -> io::R
 }
 
 async fn serve_client(socket: UnixStream, HelperOptions { user_id, pool }: HelperOptions) -> io::Result<()> {
+    let (router, mut dns_servers) = (Arc::<Router>::default(), JoinSet::new());
     let add_dns_sockets = |descriptor| {
-        let mut sockets = bind_dns_sockets(pool.get_address(Side::Application, false))?;
-        sockets.extend(bind_dns_sockets(LOOPBACK_SERVER.into())?);
-        Ok((descriptor, sockets))
+        for address in [pool.get_address(Side::Application, false), LOOPBACK_SERVER.into()] {
+            let mut sockets = bind_dns_sockets(address)?.into_iter();
+            sockets.try_for_each(|socket| dns::start_server(&mut dns_servers, &router, pool, socket))?;
+        }
+        Ok((descriptor, bind_dns_sockets(CLIENT_SERVER.into())?))
     };
     let (descriptor, dns_sockets) = match create_device(pool).await.and_then(add_dns_sockets) {
         Ok(result) => result,
@@ -109,8 +119,9 @@ async fn serve_client(socket: UnixStream, HelperOptions { user_id, pool }: Helpe
     }
     // The ports must close with the client.
     drop(dns_sockets);
-    let result = follow_client(socket, pool, has_sender_filter).await;
+    let result = follow_client(socket, &router, pool, has_sender_filter).await;
     let restoration = restore_resolver();
+    dns_servers.shutdown().await;
     // The resets of a client that has ended are still in the device.
     let device = Device::new(descriptor)?;
     device.drain_packets(&device.create_splicer(pool).into()).await;
@@ -150,7 +161,7 @@ fn bind_dns_sockets(address: IpAddr) -> io::Result<Vec<Socket>> {
 }
 
 /// Applies the client's captures to each state of the network, until the client ends.
-async fn follow_client(mut socket: UnixStream, pool: Pool, has_sender_filter: bool) -> io::Result<()> {
+async fn follow_client(mut socket: UnixStream, router: &Router, pool: Pool, has_sender_filter: bool) -> io::Result<()> {
     let (reader, mut writer) = socket.split();
     let (mut captures, monitor) = (pin!(protocol::receive_messages::<Capture>(reader)), RouteMonitor::open()?);
     let (server, mut table) = (pool.get_address(Side::Application, false), RouteTable::read().await?);
@@ -158,7 +169,8 @@ async fn follow_client(mut socket: UnixStream, pool: Pool, has_sender_filter: bo
     let (mut sent_state, mut previous_error) = (None, None);
     loop {
         let resolver = ResolverState::read(server);
-        if let Some(Capture { domains, subnets, excluded_addresses }) = &capture {
+        router.resolvers.write().clone_from(&resolver.servers);
+        if let Some(Capture { domains, subnets, excluded_addresses, .. }) = &capture {
             let resolvers = resolver.servers.iter().map(SocketAddr::ip);
             let excluded: Vec<_> = resolvers.chain(excluded_addresses.iter().copied()).collect();
             let mut result = Ok(());
@@ -191,7 +203,10 @@ async fn follow_client(mut socket: UnixStream, pool: Pool, has_sender_filter: bo
         }
         tokio::select! {
             message = captures.try_next() => match message? {
-                Some(message) => capture = Some(check_capture(message)?),
+                Some(mut message) => {
+                    *router.names.write() = std::mem::take(&mut message.names);
+                    capture = Some(check_capture(message)?);
+                }
                 None => return Ok(()),
             },
             result = monitor.wait_for_change() => result?,

@@ -1,4 +1,4 @@
-//! Points the system's resolver at the client, in ways that leave it working after any crash.
+//! Points the system's resolver at the helper, in ways that leave it working after any crash.
 //!
 //! systemd-resolved forgets a link's settings with the link. Without it, the first server of `/etc/resolv.conf` is a
 //! loopback address, whose closed port makes every resolver turn to the next server at once.
@@ -12,8 +12,8 @@ use std::{
 };
 
 use super::{DEVICE_NAME, program::run_program};
+use crate::dns::DNS_PORT;
 
-pub const DNS_PORT: u16 = 53;
 pub const LOOPBACK_SERVER: Ipv4Addr = Ipv4Addr::new(127, 119, 101, 53);
 const RESOLV_CONF: &str = "/etc/resolv.conf";
 const RESOLVED_STUB: Ipv4Addr = Ipv4Addr::new(127, 0, 0, 53);
@@ -47,7 +47,7 @@ impl ResolverState {
         Self { resolved_process: resolved_socket.map(|it| (it.ino(), it.ctime(), it.ctime_nsec())), text, servers }
     }
 
-    /// Sends at least `domains` to the client.
+    /// Sends at least `domains` to the helper.
     pub async fn route_domains(&self, device_server: IpAddr, domains: &BTreeSet<String>) -> io::Result<()> {
         if self.resolved_process.is_none() {
             return replace_file(&self.text, &add_edits(&remove_edits(&self.text)));

@@ -68,6 +68,43 @@ fn only_the_networks_names_are_captured_through_systemd_resolved() {
 }
 
 #[test]
+fn stopped_client_does_not_hold_public_names() {
+    require_lab!();
+    let (_deployment, client) = start_site();
+    start_hotel_dns(&client);
+    let _helper = start_helper(&client);
+    client.send_signal(Signal::STOP);
+    let socket = client.host.run(|| UdpSocket::bind("127.0.0.1:0").unwrap());
+    socket.connect("127.119.101.53:53").and_then(|()| socket.set_read_timeout(Some(TIMEOUT))).unwrap();
+    let send_query =
+        |name: &[u8]| socket.send(&[b"\0\x07\x01\0\0\x01\0\0\0\0\0\0", name, b"\x07example\0\0\x01\0\x01"].concat());
+    for name in [&b"\x05hotel"[..], b"\x03www\x04corp", b"\x05plant"].repeat(4) {
+        // In all, more queries for the network's names than the server has tasks.
+        (0..50).try_for_each(|_| send_query(b"\x03app\x04corp").map(drop)).unwrap();
+        let mut reply = [0; 512];
+        let size = send_query(name).and_then(|_| socket.recv(&mut reply)).unwrap();
+        assert!(reply[12..].starts_with(name) && reply[..size].ends_with(&HOTEL_ADDRESS));
+    }
+    client.send_signal(Signal::CONT);
+    wait_until("the client answers again", || is_synthetic(resolve_name(&client, "app.corp.example")));
+}
+
+#[test]
+fn first_lookup_finds_a_new_name_beside_a_listed_one() {
+    require_lab!();
+    for has_resolved in [false, true] {
+        let (deployment, client) = start_site();
+        crate::targets::serve_dns(&client, "127.0.0.1", |_, _| Some((3, Vec::new())));
+        let _bus = has_resolved.then(|| prepare_resolved(&client));
+        let _resolved = has_resolved.then(|| start_resolved(&client));
+        let _helper = start_helper(&client);
+        add_services(&deployment, "[[service]]\nname = 'db'\nsite = 'site'\nport = 1\nhosts = ['db.corp.example']\n");
+        assert!(is_synthetic(resolve_name(&client, "db.corp.example")), "has_resolved: {has_resolved}");
+        assert_eq!(resolve_name(&client, "absent.corp.example"), None);
+    }
+}
+
+#[test]
 fn names_that_the_site_lacks_cannot_exhaust_the_pool() {
     require_lab!();
     let (deployment, client) = start_site();

@@ -1,0 +1,108 @@
+//! Which DNS queries reach the helper, and which of those reach the client.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+/// systemd-resolved accepts no more for one link.
+pub const MAX_DOMAIN_COUNT: usize = 256;
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CapturedNames {
+    /// Each is `NAME` or `*.SUFFIX`.
+    patterns: BTreeSet<String>,
+    /// The domains directly above the patterns, in which the next service is likely to have its name.
+    parent_domains: BTreeSet<String>,
+}
+
+impl CapturedNames {
+    pub fn new(patterns: BTreeSet<String>) -> Self {
+        let parents = patterns.iter().filter_map(|pattern| list_ancestors(pattern.trim_start_matches("*.")).next());
+        Self { parent_domains: parents.filter(|it| !is_public_suffix(it)).map(Into::into).collect(), patterns }
+    }
+
+    /// A record such as `_ldap._tcp.corp.example` also belongs to `corp.example`.
+    pub fn is_listed(&self, name: &str) -> bool {
+        let is_record = name.split('.').any(|label| label.starts_with('_'));
+        let covers_name = |it| self.patterns.contains(&format!("*.{it}")) || (is_record && self.patterns.contains(it));
+        self.patterns.contains(name) || list_ancestors(name).any(covers_name)
+    }
+
+    pub fn has_parent_domain(&self, name: &str) -> bool {
+        list_ancestors(name).any(|ancestor| self.parent_domains.contains(ancestor))
+    }
+
+    /// Returns the domains for systemd-resolved. A name stays beside its parent, which another link may have too.
+    pub fn select_domains(&self) -> BTreeSet<String> {
+        let domains = self.patterns.iter().filter(|it| it.contains('.')).map(|it| it.trim_start_matches("*.").into());
+        let mut domains = reduce_domains(domains.collect(), MAX_DOMAIN_COUNT);
+        domains.extend(self.parent_domains.iter().take(MAX_DOMAIN_COUNT - domains.len()).cloned());
+        domains
+    }
+}
+
+fn list_ancestors(name: &str) -> impl Iterator<Item = &str> {
+    name.match_indices('.').map(|(index, _)| &name[index + 1..])
+}
+
+/// A top-level domain, or one like `co.uk` or `in-addr.arpa`. A false positive only delays the use of a new name.
+fn is_public_suffix(domain: &str) -> bool {
+    let is_country_suffix = |label: &str, rest: &str| label.len() <= 3 && rest.len() == 2;
+    domain.ends_with(".arpa") || domain.split_once('.').is_none_or(|(label, rest)| is_country_suffix(label, rest))
+}
+
+/// Returns at most `max_count` domains that cover `domains`. It replaces the largest groups with their common
+/// ancestor, and uses a top-level domain only if nothing else suffices.
+fn reduce_domains(mut domains: BTreeSet<String>, max_count: usize) -> BTreeSet<String> {
+    loop {
+        let is_covered = |name: &&String| list_ancestors(name).any(|ancestor| domains.contains(ancestor));
+        domains = domains.iter().filter(|name| !is_covered(name)).cloned().collect();
+        let mut counts = std::collections::BTreeMap::<_, usize>::new();
+        domains.iter().flat_map(|name| list_ancestors(name)).for_each(|name| *counts.entry(name).or_default() += 1);
+        let candidates = counts.into_iter().filter(|&(_, count)| count > 1 && domains.len() > max_count);
+        match candidates.max_by_key(|&(name, count)| (name.contains('.'), count, name.len())) {
+            Some((name, _)) => drop(domains.insert(name.into())),
+            None => return domains.into_iter().take(max_count).collect(),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_listed_names_need_the_client_and_only_their_siblings_may_be_new() {
+        let names = CapturedNames::new(
+            ["app.corp.example", "*.plant.example", "shop.co.uk", "intranet"].map(String::from).into(),
+        );
+        for (name, expected) in [
+            ("app.corp.example", (true, true)),
+            ("_ldap._tcp.app.corp.example", (true, true)),
+            ("a.b.plant.example", (true, false)),
+            ("intranet", (true, false)),
+            ("www.app.corp.example", (false, true)),
+            ("db.corp.example", (false, true)),
+            ("plant.example", (false, false)),
+            ("news.co.uk", (false, false)),
+            ("", (false, false)),
+        ] {
+            assert_eq!((names.is_listed(name), names.has_parent_domain(name)), expected, "{name}");
+        }
+        assert_eq!(
+            Vec::from_iter(names.select_domains()),
+            ["app.corp.example", "corp.example", "plant.example", "shop.co.uk"]
+        );
+    }
+
+    #[test]
+    fn many_names_are_routed_by_their_narrowest_common_domain() {
+        let reduce = |count: usize| {
+            let hosts = (0..count).map(|index| format!("host-{index}.york.corp.example"));
+            let others = ["a.other.example", "b.other.example", "deep.b.other.example"].map(String::from);
+            Vec::from_iter(reduce_domains(hosts.chain(others).collect(), 4))
+        };
+        assert_eq!(reduce(1), ["a.other.example", "b.other.example", "host-0.york.corp.example"]);
+        assert_eq!(reduce(1200), ["a.other.example", "b.other.example", "york.corp.example"]);
+    }
+}
