@@ -70,3 +70,16 @@ file can block, and `RWF_NOWAIT` does not cover buffered writes on every file sy
 
 The log counts as blocked when it takes nothing for 2 s. The age of the oldest line was the first idea, and is wrong: one
 denied client can flood a slow log with refusals, and would have made the connector refuse everyone.
+
+## Aliases below a wildcard
+
+Names and addresses were matched separately, so `alias.plant.example` reached a host that a stricter service listed by name and by address.
+A name that matches only a wildcard is now also a request for its address.
+
+| Question | Decision |
+|---|---|
+| Is a subnet more specific than a wildcard? | Always. Comparing it with `allowed_networks` would spare a site-wide subnet, and would admit the alias wherever the two are equal |
+| A listed name, or a `target` | Not checked. An operator chose it, and a virtual host can share an address with a restricted one |
+| An address at another site | Checked. Clients resolve addresses without a site too |
+| A name with several addresses | Those that remain are dialed |
+| An exclusion after the open | The session keeps the address, and resets the stream. A successor reads it from the socket |

@@ -41,6 +41,33 @@ route's link, so UDP is now accepted from any local address.
 | Without systemd-resolved, a first `nameserver` on loopback | At an address of the device, each query after a crash would wait for a timeout. A closed port answers at once |
 | `ip` and `resolvectl` as programs | Netlink and D-Bus libraries add about 20 crates to the process that runs as root |
 
+## Who answers DNS
+
+The client was the computer's first name server, and forwarded public names. A killed client closed the port, but a stopped one kept it,
+and each lookup then took the resolver's 5 s.
+
+| Option | Why not, or why |
+|---|---|
+| The helper withdraws the server when a heartbeat fails | Lookups stall until it notices, and the network's names then go to the hotel's DNS |
+| The helper refuses public names, so that the resolver asks its next server | Not every resolver goes on after a refusal |
+| **The helper routes each query** | Chosen. It has the patterns, and asks the client only for those. Root now parses local users' queries, with the fuzzed parser that the client uses |
+
+An idle client has no link, so it learned of a new name only at its next poll. A fetch for every failed lookup of the computer would keep
+it awake on a metered link. Only a name that public DNS denies, below the parent domain of a listed one, causes a fetch. A new name
+that also has a public address, or lies in a new domain, still waits for the poll.
+
+## Who has sent a datagram
+
+| Option | Why not, or why |
+|---|---|
+| Ask which socket would receive the reply | The first version. [Another user can share the port](bugs/udp-owner.md), and a closed socket has no owner |
+| `ip rule uidrange` | `SO_BINDTODEVICE` bypasses it |
+| nftables' `meta skuid` | It needs another program, and a reload of the firewall removes the rule unless a process owns the table |
+| **The device's own eBPF filter** | Chosen: 19 instructions, which end with the device |
+
+The filter can only drop or shorten a packet. A drop would leave the sender without an ICMP error and the log without a line, so another
+user's datagram loses its last byte. The client needs no lookup for a whole one, and `logger -d` works.
+
 ## UDP
 
 A flow is a stream of framed datagrams. The design had a message beside the channels that is never repeated, and the protocol still

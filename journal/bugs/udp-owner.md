@@ -1,16 +1,20 @@
 # udp-owner: a datagram from the port of a trusted socket passes the user check
 
-Status: open
+Status: open for forwards and SOCKS5, fixed for the TUN device
 
 Found by a model reading the code.
 
-**How it shows.** Another local user who shares a port with a socket of the technician or of root, by `SO_REUSEADDR`, or a container
-whose packets the computer masquerades with such a port, can send datagrams to the UDP ports of the technician's services.
+**How it shows.** Another local user who sends from a port that a socket of the technician or of root also has can send datagrams to the
+UDP ports of the technician's services. The replies go to the trusted socket.
 
-**Cause.** A packet on the device does not name its socket. The client asks the kernel which socket would receive the reply, which
-need not be the sender. TCP is not affected, because a connection's four addresses belong to one socket.
+**Cause.** A datagram does not name its socket. The client asks the kernel which socket would receive the reply, which need not be the
+sender. TCP is not affected, because a connection's four addresses belong to one socket.
 
-**Considered.** A routing rule by `uidrange` is bypassed by `SO_BINDTODEVICE`. An nftables rule on `meta skuid` would close it, and would
-also let a program close its socket right after sending. The helper would then need nftables, and rules that end with it.
+**Fix.** On the device, [an eBPF filter](../tun-device.md#who-has-sent-a-datagram) marks the datagrams of other users. A forward and SOCKS5
+list the sockets with the source port, at a flow's start and then at most every 10 ms, and refuse it if one is another user's.
 
-**Test.** `networks::tun::connections::another_user_cannot_send_from_a_shared_udp_port`, which is ignored and fails.
+**What remains.** There, a sender passes if its socket has closed before that list is read, or within the 10 ms. An unprivileged process
+can load no filter. Refusing every port that could be shared does not help either: a socket at 127.0.0.2 may have the port of one that is
+connected from 127.0.0.1, and can choose that source by `IP_PKTINFO`.
+
+**Test.** `networks::tun::flows::another_user_cannot_send_from_a_shared_udp_port` covers the fixed part.
