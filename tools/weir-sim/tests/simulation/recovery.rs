@@ -339,3 +339,30 @@ fn the_attempts_after_a_failure_are_proportional_to_the_broken_circuits() -> Tes
     }
     Ok(())
 }
+
+/// A paused relay stands for one whose handshake queue is full.
+#[test]
+fn a_client_waits_for_its_first_dial_after_all_relays_have_restarted() -> TestResult {
+    for (region_count, max_dial_count) in [(1, 1), (3, 3)] {
+        let layout = Layout { region_count, region_size: 4, site_region: 0, ..THREE_REGIONS };
+        let (topology, regions) = layout.create_topology(20);
+        let (clients, relays) = (topology.select_hosts(Role::Client), regions.concat());
+        let (mut simulation, _) = start_simulation(topology, get_seeds(1).start)?;
+        simulation.expectation = Expectation::Safety;
+        clients.iter().for_each(|&it| _ = simulation.add_stream(StreamPlan::keystrokes(it, 0, seconds(1), 15)));
+        simulation.run_for(seconds(8))?;
+        relays.iter().try_for_each(|&relay| simulation.inject_fault(Fault::Crash(relay)))?;
+        simulation.run_for(millis(400))?;
+        let faults = relays.iter().flat_map(|&relay| [Fault::Recover(relay), Fault::Pause(relay)]);
+        faults.into_iter().try_for_each(|fault| simulation.inject_fault(fault))?;
+        let first_counts: Vec<_> = clients.iter().map(|&it| simulation.count_dials(it)).collect();
+        simulation.run_for(seconds(2))?;
+        let counts: Vec<_> =
+            clients.iter().zip(first_counts).map(|(&it, first)| simulation.count_dials(it) - first).collect();
+        assert!(counts.iter().all(|&count| count <= max_dial_count), "{region_count} regions: {counts:?}");
+        relays.iter().try_for_each(|&relay| simulation.inject_fault(Fault::Recover(relay)))?;
+        simulation.run_until_closed(seconds(20))?;
+        assert!(simulation.streams().iter().all(|stream| stream.is_complete()));
+    }
+    Ok(())
+}

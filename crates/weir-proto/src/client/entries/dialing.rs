@@ -146,7 +146,15 @@ impl Client {
         let may_defer = has_good_link && self.sessions.keys().all(|key| now < self.get_urgent_time(now, key));
         // Refusals without a round trip, as from a stopped proxy, would otherwise empty the budget at once.
         let late_at = late_at.max(if is_paired { Instant::ZERO } else { self.entries.dialed_at + MIN_DIAL_TIME / 3 });
+        // A dial to a relay that has just restarted waits in a queue, to which each further one would add.
+        let is_queued = self.select_dials().any(|(entry, _)| self.is_home(&entry.name));
+        let late_at = late_at.max(if is_queued { self.entries.restart.expires_at() } else { Instant::ZERO });
         if may_defer { late_at.max(self.entries.replacement_delay.expires_at()) } else { late_at }
+    }
+
+    fn is_home(&self, relay: &Name) -> bool {
+        let nearest_region = self.entries.region_rtts.iter().min_by_key(|(_, rtt)| **rtt).map(|(region, _)| region);
+        self.entries.home_region.as_ref().or(nearest_region) == self.get_region(relay)
     }
 
     /// A lost entry is replaced at a random time while another answers, which spreads a failed relay's TLS handshakes.
@@ -171,8 +179,6 @@ impl Client {
 
     /// Lists the relays that may be dialed now.
     fn list_candidates(&self, now: Instant, model: &PathModel<'_>, rng: &mut impl Rng) -> Vec<Candidate<'_>> {
-        let nearest_region = self.entries.region_rtts.iter().min_by_key(|(_, rtt)| **rtt).map(|(region, _)| region);
-        let home_region = self.entries.home_region.as_ref().or(nearest_region);
         let is_online = self.links.iter().any(|(_, link)| link.get_health(now) == LinkHealth::Responsive);
         let stale_age = STALE_DIAL_AGE + 4 * self.estimate_dial_rtt() + self.attempts.get_delay(now);
         let has_failed = |entry: &Entry| match self.links.get(entry.link) {
@@ -190,7 +196,7 @@ impl Client {
             entries.clone().all(has_failed).then(|| Candidate {
                 name,
                 region: &relay.region,
-                is_home: home_region == Some(&relay.region) && !is_avoided,
+                is_home: self.is_home(name) && !is_avoided,
                 has_failed: entries.next().is_some() || self.health.has_dial_failed(name),
                 cost: PathCost { risk, delay: delay + draw_load_cost(load_percent, rng) },
             })
@@ -334,6 +340,10 @@ impl Client {
             }
             _ => Duration::ZERO,
         };
+        let is_last_link = link.is_welcomed() && self.links.iter().all(|(_, other)| !other.is_connected());
+        if (is_last_link && !link.is_silent()) || self.entries.restart.is_running(now) {
+            self.entries.restart.set(now + STALE_DIAL_AGE);
+        }
         if link.is_connected() {
             tracing::warn!(event = "link_closed", peer = %name, %reason, is_remote, circuits = link.circuit_count());
             self.check_all_links(now);

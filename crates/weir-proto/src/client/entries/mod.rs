@@ -52,6 +52,8 @@ pub(super) struct Entries {
     dialed_at: Instant,
     /// See [`Client::defer_replacement`].
     replacement_delay: Timer,
+    /// Runs after the last link has been closed, as by a restart of all relays, and while dials are then refused.
+    restart: Timer,
     /// While it runs, a client without sessions dials as often as one with sessions.
     user_demand: Timer,
     /// Spaces the dials for a nearer entry relay, since the new link may turn out to be no better.
