@@ -7,11 +7,12 @@ use clap::ValueEnum;
 use serde::Deserialize;
 use sqlx::{AnyConnection, Row, any::AnyRow};
 use weir_directory::{
-    Authority, Directory, KeyChain, Name, Scope, StateDirectory, UnixSeconds, Update, decode, encode, migration,
+    Authority, Contents, Directory, KeyChain, Name, Scope, StateDirectory, UnixSeconds, Update, decode, encode,
+    migration,
 };
 
 use crate::{
-    account::{Account, AdminRole, Device, Invitation, Kind, UNKNOWN_GROUPS},
+    account::{Account, Accounts, AdminRole, Device, Invitation, Kind, UNKNOWN_GROUPS},
     database::{get_encoded, get_unsigned, select_rows},
     entry::{AuditEntry, Delivery, Import},
     error::Error,
@@ -94,6 +95,7 @@ pub(crate) async fn load_earlier_state(connection: &mut AnyConnection, key_file:
     }
     snapshot.accounts = accounts.into_iter().map(|(name, account)| (name, Arc::new(account))).collect();
     reconcile_accounts(&mut snapshot.accounts, directory.contents(), key_file, directory.version());
+    remove_former_accounts(connection, &mut snapshot.accounts, directory.contents()).await?;
 
     let command_ids: Vec<i64> =
         sqlx::query_scalar("SELECT id FROM unfinished_requests").fetch_all(&mut *connection).await?;
@@ -111,6 +113,29 @@ pub(crate) async fn load_earlier_state(connection: &mut AnyConnection, key_file:
         ..Import::default()
     };
     Ok(Snapshot { authority, directory, ..snapshot })
+}
+
+/// Version 0.1.0 kept the revoked rows of a name that `apply` added to the topology, as when a node was removed and
+/// added again. The directory also shows a later version for a revoked node that was only edited, so the order of the
+/// audit entries decides.
+async fn remove_former_accounts(
+    connection: &mut AnyConnection,
+    accounts: &mut Accounts,
+    contents: &Contents,
+) -> Result<(), Error> {
+    let statement = "SELECT subject FROM audit_log WHERE action IN ('add-relay', 'add-connector', 'revoke') \
+                     GROUP BY subject HAVING MAX(sequence) > MAX(CASE WHEN action = 'revoke' THEN sequence END)";
+    let subjects: Vec<String> = sqlx::query_scalar(statement).fetch_all(connection).await?;
+    for name in subjects.iter().filter_map(|subject| subject.parse::<Name>().ok()) {
+        let edit_version = contents.relays.get_version(&name).max(contents.connectors.get_version(&name));
+        if accounts.get(&name).is_some_and(|account| account.is_revoked)
+            && Kind::find_in_topology(contents, name.as_str()).is_some()
+            && edit_version > contents.identities.get_version(&name)
+        {
+            accounts.remove(&name);
+        }
+    }
+    Ok(())
 }
 
 fn parse_account(row: &AnyRow) -> Result<(Name, Account), Error> {

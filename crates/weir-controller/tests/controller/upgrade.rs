@@ -179,3 +179,16 @@ async fn admins_have_no_groups_in_the_directory_and_outlast_a_restoration() {
         assert_eq!(admins.map(|row| row["name"].as_str().unwrap()).collect::<Vec<_>>(), expected_names);
     }
 }
+
+#[tokio::test]
+async fn node_that_version_0_1_0_removed_and_added_again_is_invited_like_a_new_one() {
+    let mut network = Network::extract_fixture("0.1.0-readded", "").await;
+    network.start_without_relays().await;
+    for name in ["readded", "unused-token"] {
+        assert_eq!(network.get_state(name).await, "not-invited");
+        network.run_admin(&format!("invite {name}")).await.unwrap();
+    }
+    for name in ["revoked", "revoked-again"] {
+        assert!(network.run_admin(&format!("invite {name}")).await.unwrap_err().contains("--re-enroll"), "{name}");
+    }
+}
