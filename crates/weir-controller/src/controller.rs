@@ -190,6 +190,7 @@ impl Controller {
             self.database.check_primary(connection).await?;
             let (sequence, previous_sequence) = (status.position.sequence, base.position().sequence);
             tracing::error!(event = "database_rolled_back", sequence, previous_sequence);
+            self.poll_contacts.clear_copies();
             self.catch_up.send_replace(Some(CatchUp::new(status, false)));
             base = Arc::new(Snapshot::create_empty(&replica.key_file));
         }

@@ -65,7 +65,7 @@ impl EnrollmentQueue {
         let (name, role) = (&credential.name, credential.role);
         if is_enrollment {
             tracing::info!(event = "enrolled", %name, %role);
-            controller.poll_contacts.wait_for_relay(snapshot.version(), 0).await;
+            controller.poll_contacts.wait_for_relay(snapshot.version()).await;
         } else {
             tracing::debug!(event = "renewed", %name);
         }

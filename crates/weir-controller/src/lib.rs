@@ -35,6 +35,7 @@ mod poll_contacts;
 mod postgresql;
 mod reconciliation;
 mod recovery;
+mod replication;
 mod server;
 mod snapshot;
 mod staff;

@@ -40,6 +40,7 @@ impl Maintenance {
     /// Starts the catch-up, so it must be called before any request is served.
     pub async fn start(controller: Arc<Controller>, metrics: Metrics) -> Result<Self, Error> {
         let status = controller.refresh_snapshot().await?;
+        controller.poll_contacts.clear_copies();
         controller.catch_up.send_replace(Some(CatchUp::new(status, status.heartbeat_count == 0 && !status.is_served)));
         Ok(Self { controller, metrics, has_checked_lifetime: false, last_heartbeat: None })
     }
@@ -53,6 +54,7 @@ impl Maintenance {
         };
         tokio::join!(
             self.follow_database(),
+            controller.share_relay_copies(),
             repeat_after_changes(&controller, save_files),
             repeat_after_changes(&controller, || controller.extend_audit_table()),
         );

@@ -13,7 +13,7 @@ use crate::{
     error::Error,
     poll_contacts::CopyStatus,
     recovery::{CopyState, Source},
-    snapshot::Snapshot,
+    snapshot::{BlockSummary, Snapshot},
 };
 
 /// Short enough that a node soon reports again, perhaps to another replica behind the same address.
@@ -70,8 +70,9 @@ impl Controller {
         if let Some(held) = held_log.filter(|_| is_listed())
             && let Some(summary) = self.get_snapshot().find_summary(held.position)
         {
-            let (version, block_count) = (summary.version, held.position.sequence);
-            self.poll_contacts.record_copy(name, CopyStatus { version, block_count, is_writable: held.is_writable });
+            let BlockSummary { version, command_version, .. } = summary;
+            let (block_count, is_writable) = (held.position.sequence, held.is_writable);
+            self.poll_contacts.record_copy(name, CopyStatus { version, command_version, block_count, is_writable });
         }
         self.wait_until_caught_up(request.wait.min(MAX_CATCH_UP_WAIT)).await?;
         if !is_listed() {

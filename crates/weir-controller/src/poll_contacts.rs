@@ -1,7 +1,7 @@
 //! What the polls to this replica show of each relay and connector.
 
 use std::{
-    collections::{BTreeSet, HashMap, HashSet},
+    collections::{BTreeMap, BTreeSet, HashMap, HashSet},
     sync::atomic::{AtomicU64, Ordering},
     time::Duration,
 };
@@ -10,8 +10,8 @@ use tokio::{
     sync::watch,
     time::{Instant, timeout_at},
 };
-use weir_directory::{Credential, Name};
-use weir_enrollment::api::PollRequest;
+use weir_directory::{Credential, Name, UnixSeconds};
+use weir_enrollment::{api::PollRequest, get_unix_seconds};
 
 /// A node polls again within this time of a long poll's end or of a refusal.
 const RETURN_TIMEOUT: Duration = Duration::from_secs(3);
@@ -22,11 +22,16 @@ const SAVE_TIMEOUT: Duration = Duration::from_secs(3);
 /// How many relays get each entry of the log at once.
 const WITNESS_COUNT: usize = 3;
 
+/// The versions of the newest command and of the directory that a relay has saved.
+pub(crate) type SavedVersions = (u64, u64);
+
 /// A listed relay's copy of the log.
 #[derive(Clone, Copy)]
 pub(crate) struct CopyStatus {
     /// Of its last complete entry.
     pub version: u64,
+    /// Of its last entry that holds an admin's command.
+    pub command_version: u64,
     pub block_count: u64,
     pub is_writable: bool,
 }
@@ -71,6 +76,8 @@ pub(crate) struct PollContacts {
     contacts: watch::Sender<HashMap<Name, Contact>>,
     /// Of the newest entry that a relay is known to hold.
     replicated_version: AtomicU64,
+    /// Of the latest catch-up.
+    start_time: AtomicU64,
 }
 
 impl PollContacts {
@@ -103,6 +110,22 @@ impl PollContacts {
             .collect()
     }
 
+    /// A catch-up begins, so each relay must show its copy again.
+    pub fn clear_copies(&self) {
+        self.start_time.store(get_unix_seconds(), Ordering::Relaxed);
+        self.contacts.send_modify(|contacts| contacts.values_mut().for_each(|contact| contact.copy = None));
+    }
+
+    pub fn get_start_time(&self) -> UnixSeconds {
+        self.start_time.load(Ordering::Relaxed)
+    }
+
+    pub fn list_saved_versions(&self) -> BTreeMap<Name, SavedVersions> {
+        let get_entry =
+            |(name, it): (&Name, &Contact)| Some((name.clone(), (it.copy?.command_version, it.held_version)));
+        self.contacts.borrow().iter().filter_map(get_entry).collect()
+    }
+
     pub fn record_copy(&self, name: &Name, copy: CopyStatus) {
         self.raise_replicated_version(copy.version);
         self.contacts.send_modify(|contacts| {
@@ -131,27 +154,37 @@ impl PollContacts {
         self.contacts.borrow().iter().filter(is_unwritable).map(|(name, _)| name.clone()).collect()
     }
 
-    /// Returns whether a relay has saved the log up to `version` and the directory `directory_version`, so that the loss
-    /// of the database cannot undo them. It gives up once no relay is expected to poll, because administration must
-    /// work without relays. A long transfer gets as long as it makes progress.
-    pub async fn wait_for_relay(&self, version: u64, directory_version: u64) -> bool {
+    /// Returns whether a relay has saved the log up to `version`.
+    pub async fn wait_for_relay(&self, version: u64) -> bool {
+        self.wait_for_holders(1, false, |_, copy, _| copy.version >= version).await
+    }
+
+    /// Returns whether `required_count` relays satisfy `is_holder`, which gets a relay's name, copy and directory
+    /// version. It gives up once no other relay is expected to poll, because administration must work without relays.
+    /// With `is_shared`, any polling relay suggests that others poll another replica. A long transfer gets as long as
+    /// it makes progress.
+    pub async fn wait_for_holders(
+        &self,
+        required_count: usize,
+        is_shared: bool,
+        is_holder: impl Fn(&Name, &CopyStatus, u64) -> bool,
+    ) -> bool {
         let (mut receiver, mut deadline, mut block_count) = (self.contacts.subscribe(), Instant::now(), None);
         loop {
             let expected_by = {
                 let contacts = receiver.borrow_and_update();
-                let relays = contacts.values().filter_map(|contact| Some((contact, contact.copy.as_ref()?)));
-                let is_saved = |(it, copy): (&Contact, &CopyStatus)| {
-                    copy.version >= version && it.held_version >= directory_version
-                };
-                if relays.clone().any(is_saved) {
+                let relays = contacts.iter().filter_map(|(name, contact)| {
+                    contact.copy.map(|copy| (contact, copy.block_count, is_holder(name, &copy, contact.held_version)))
+                });
+                if relays.clone().filter(|(.., is_holder)| *is_holder).count() >= required_count {
                     return true;
                 }
-                let count =
-                    relays.clone().filter(|(_, copy)| copy.version < version).map(|(_, copy)| copy.block_count).max();
+                let count = relays.clone().filter(|(.., is_holder)| !is_holder).map(|(_, count, _)| count).max();
                 if Some(count) > block_count {
                     (block_count, deadline) = (Some(count), Instant::now() + SAVE_TIMEOUT);
                 }
-                relays.map(|(relay, _)| if relay.poll_count > 0 { deadline } else { relay.expected_by }).max()
+                let pending = relays.filter(|(.., is_holder)| is_shared || !is_holder);
+                pending.map(|(relay, ..)| if relay.poll_count > 0 { deadline } else { relay.expected_by }).max()
             };
             let Some(expected_by) = expected_by.map(|it| it.min(deadline)).filter(|it| *it > Instant::now()) else {
                 return false;

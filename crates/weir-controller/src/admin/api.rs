@@ -143,7 +143,7 @@ pub struct AdminResponse {
     pub newest_key: VerifyingKey,
     /// Replaces the caller's.
     pub renewed_certificate: Option<AdminCertificate>,
-    /// False if the request has made a change that none of the enrolled relays holds yet.
+    /// False if the request has made a change that fewer than half of the enrolled relays hold.
     pub is_replicated: bool,
     pub reply: AdminReply,
 }
@@ -199,6 +199,8 @@ pub struct RecoveryReply {
     /// What accepting those does.
     pub changes: Vec<Change>,
     pub is_applied: bool,
+    /// The enrolled relays that have not shown their copy of the log since the controller started.
+    pub absent_relays: Vec<Name>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

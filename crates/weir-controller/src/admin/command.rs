@@ -47,7 +47,8 @@ const KEY_FILE_FALLBACK_TIMEOUT: Duration = Duration::from_secs(5);
 const KEY_FILE_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const CREATED_MESSAGE: &str = "Created an empty database. Start the controller, which restores the log from the relays, \
     and then run `weir admin recover` again for the result.\n";
-const UNREPLICATED_WARNING: &str = "No relay has saved this change yet, so the loss of the database could undo it.";
+const UNREPLICATED_WARNING: &str = "This change is in force, but not confirmed: fewer than half of the relays have \
+    saved it, so a restoration of the database could undo it.";
 const UNGROUPED_WARNING: &str = "In no group, and so unable to reach any service";
 
 /// The `[admin]` table.

@@ -1,6 +1,6 @@
 //! The command layer under every admin interface. A command is one entry of the log, or has no effect.
 
-use weir_directory::{SigningKey, decode, encode};
+use weir_directory::{Name, SigningKey, decode, encode};
 use weir_enrollment::{api::Refusal, get_unix_seconds};
 
 use super::{
@@ -32,7 +32,7 @@ pub(crate) struct Command<'a> {
 
 pub(crate) struct Outcome {
     pub reply: AdminReply,
-    /// False if the command has made a change that none of the enrolled relays holds yet.
+    /// False if the command has made a change that fewer than half of the enrolled relays hold.
     pub is_replicated: bool,
 }
 
@@ -42,6 +42,7 @@ struct Inputs<'a> {
     topology: Option<Topology<'a>>,
     terms: Option<Terms>,
     untrusted_copies: Option<UntrustedCopies>,
+    absent_relays: Vec<Name>,
     backup: Vec<u8>,
 }
 
@@ -73,10 +74,7 @@ impl Controller {
         if matches!(request, AdminRequest::RotateKey | AdminRequest::RetireKeys { .. }) {
             self.flush_key_file().await.map_err(describe_unsaved_key)?;
         }
-        let snapshot = self.get_snapshot();
-        let is_replicated = !has_written
-            || self.poll_contacts.wait_for_relay(snapshot.version(), snapshot.directory.version()).await
-            || snapshot.directory.enrolled_relays().next().is_none();
+        let is_replicated = !has_written || self.wait_for_quorum(&self.get_snapshot()).await;
         Ok(Outcome { reply, is_replicated })
     }
 
@@ -91,7 +89,10 @@ impl Controller {
                 let command_id = command_id.filter(|_| !request.is_read_only());
                 inputs.terms = Some(self.create_terms(command, sync.lifetime, command_id).await?);
             }
-            AdminRequest::Recover { .. } => inputs.untrusted_copies = Some(self.list_untrusted_copies().await),
+            AdminRequest::Recover { .. } => {
+                inputs.untrusted_copies = Some(self.list_untrusted_copies().await);
+                inputs.absent_relays = self.list_absent_relays().await?;
+            }
             AdminRequest::RetireKeys { allow_unrenewed: false } => self.check_all_renewed().await?,
             AdminRequest::Backup if self.database.is_sqlite => {
                 inputs.backup = self.database.create_backup(&self.state_directory).await?;
@@ -235,8 +236,8 @@ impl Transaction<'_> {
             (AdminRequest::Sync { request, approval }, Inputs { terms: Some(terms), .. }) => {
                 return self.sync_staff(request, terms, |changes| approval.allows(changes)).map(AdminReply::Synced);
             }
-            (AdminRequest::Recover { approval }, Inputs { untrusted_copies: Some(copies), .. }) => {
-                return Ok(AdminReply::Recovery(self.recover(copies, approval)));
+            (AdminRequest::Recover { approval }, Inputs { untrusted_copies: Some(copies), absent_relays, .. }) => {
+                return Ok(AdminReply::Recovery(self.recover(copies, absent_relays.clone(), approval)));
             }
             (AdminRequest::AddAdmin { name, role, key }, _) => {
                 return self.add_admin(name, *role, *key).map(AdminReply::Certificate);
@@ -280,7 +281,12 @@ impl Transaction<'_> {
         Ok(AdminReply::Done)
     }
 
-    fn recover(&mut self, copies: &UntrustedCopies, approval: &Approval<Vec<Change>>) -> RecoveryReply {
+    fn recover(
+        &mut self,
+        copies: &UntrustedCopies,
+        absent_relays: Vec<Name>,
+        approval: &Approval<Vec<Change>>,
+    ) -> RecoveryReply {
         self.merge_untrusted_copies(copies);
         let changes = self.describe_changes();
         let is_applied = approval.allows(&changes);
@@ -291,7 +297,7 @@ impl Transaction<'_> {
         let mut untrusted_sources: Vec<_> = copies.iter_sources().cloned().collect();
         untrusted_sources.sort_unstable();
         untrusted_sources.dedup();
-        RecoveryReply { report, untrusted_sources, changes, is_applied }
+        RecoveryReply { report, untrusted_sources, changes, is_applied, absent_relays }
     }
 
     fn record_key_change(&mut self, action: &str) {

@@ -21,7 +21,7 @@ use crate::{controller::Controller, error::Error, http_connection::Request};
 
 /// About 400,000 rows of a staff list.
 const MAX_BODY_SIZE: usize = 64 << 20;
-/// `false` if the request has made a change that no relay holds yet.
+/// `false` if the request has made a change that fewer than half of the relays hold.
 const REPLICATION_HEADER: &str = "weir-replicated";
 
 struct Failure {

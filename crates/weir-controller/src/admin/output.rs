@@ -125,7 +125,8 @@ pub(super) fn format_untrusted_changes(reply: &RecoveryReply) -> String {
 
 pub(super) fn format_recovery(reply: &RecoveryReply) -> String {
     let mut text = match &reply.report {
-        None => "The database has needed no recovery.\n".into(),
+        None if reply.absent_relays.is_empty() => "The database has needed no recovery.\n".into(),
+        None => "The relays that answered hold nothing that the database lacks.\n".into(),
         Some(report) => {
             let restored = report.restored.iter().map(|line| format!("restored      {line}\n"));
             let lost = report.not_restored.iter().map(|line| format!("not restored  {line}\n"));
@@ -141,6 +142,11 @@ pub(super) fn format_recovery(reply: &RecoveryReply) -> String {
             )
         }
     };
+    if !reply.absent_relays.is_empty() {
+        let names: Vec<_> = reply.absent_relays.iter().map(Name::as_str).collect();
+        text += &format!("Relays that have not answered: {}.\n", names.join(" "));
+        text += "An unconfirmed change that only they hold is missing until one of them returns.\n";
+    }
     if !reply.untrusted_sources.is_empty() {
         text += &format_untrusted_changes(reply);
         text += &format_change_count(reply.changes.len(), !reply.is_applied);

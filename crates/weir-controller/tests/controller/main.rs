@@ -17,6 +17,7 @@ mod json_api;
 mod known_issues;
 mod merge;
 mod model;
+mod quorum;
 mod recovery;
 mod renewal;
 mod replicas;
