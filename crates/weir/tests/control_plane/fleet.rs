@@ -213,8 +213,11 @@ fn address_that_no_relay_has_probed_is_reported() {
     wait_until("every address is verified", || network.query_admin(&["status"])["problems"] == json!({}));
     ["relay-1", "relay-2"].iter().for_each(|name| network.get_node(name).pause());
     let address = format!("localhost:{}", network.get_node("relay-0").listen.unwrap().port());
-    network.apply_topology(|topology| topology["relay"][0]["addresses"] = vec![address.clone()].into());
-    wait_until("the address is unverified", || {
-        network.query_admin(&["status"])["problems"]["relays with an unverified address"] == json!(["relay-0"])
+    // The command waits for the paused relays, and by its end relay-0 counts as isolated.
+    std::thread::scope(|scope| {
+        scope.spawn(|| network.apply_topology(|topology| topology["relay"][0]["addresses"] = vec![address].into()));
+        wait_until("the address is unverified", || {
+            network.query_admin(&["status"])["problems"]["relays with an unverified address"] == json!(["relay-0"])
+        });
     });
 }
