@@ -13,6 +13,7 @@ pub mod endpoint;
 mod gossip;
 pub mod handshake;
 mod handshake_queue;
+mod key_sweep;
 pub mod link;
 mod node;
 pub mod onion;
@@ -25,6 +26,7 @@ mod time;
 mod window;
 pub mod wire;
 
+pub use key_sweep::{KeySweep, SWEEP_BATCH_SIZE};
 pub use node::Node;
 pub use rate::TokenBucket;
 pub use time::Instant;

@@ -7,7 +7,10 @@ use weir_runtime::metrics::Snapshot;
 use crate::Relay;
 
 pub(crate) async fn collect_metrics(relay: &Relay) -> Registry {
-    let results = relay.workers.call_all(|it| (it.relay.collect_statistics(), it.driver.collect_statistics())).await;
+    let mut results = Vec::new();
+    for index in 0..relay.workers.loads.len() {
+        results.extend(relay.workers.collect_statistics(index).await);
+    }
     let (links, workers): (Vec<_>, Vec<_>) = results.into_iter().map(|(it, links)| ((links, it.waiting), it)).unzip();
     let sum = |get_value: fn(&RelayStatistics) -> usize| workers.iter().map(get_value).sum::<usize>();
     let (budget, queued_bytes) = (relay.shared.budget(), sum(|it| it.queued_cell_count) * CELL_COST);

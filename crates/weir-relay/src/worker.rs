@@ -11,10 +11,10 @@ use std::{
 use tokio::sync::watch;
 use weir_directory::Identity;
 use weir_proto::{
-    Instant, Node,
-    relay::{Relay, RelayShared},
+    Instant, Node, SWEEP_BATCH_SIZE,
+    relay::{Relay, RelayShared, RelayStatistics},
 };
-use weir_runtime::{Clock, LinkDriver, LinkDriverOptions, MovableWorker, Worker, WorkerThreads};
+use weir_runtime::{Clock, LinkDriver, LinkDriverOptions, LinkStatistics, MovableWorker, Worker, WorkerThreads};
 use weir_transport::Dialer;
 
 pub(crate) struct RelayWorker {
@@ -46,6 +46,23 @@ impl Workers {
             results.extend(self.threads.call_worker(index, operation).await);
         }
         results
+    }
+
+    /// Visits a batch of links in each round. Returns `None` if the worker has stopped.
+    pub async fn collect_statistics(&self, index: usize) -> Option<(RelayStatistics, LinkStatistics)> {
+        let start = |it: &mut RelayWorker| {
+            (it.relay.list_links(), (it.relay.collect_worker_statistics(), it.driver.get_statistics()))
+        };
+        let (ids, mut statistics) = self.threads.call_worker(index, start).await?;
+        for batch in ids.chunks(SWEEP_BATCH_SIZE).map(Vec::from) {
+            let add_batch = move |worker: &mut RelayWorker| {
+                worker.relay.add_link_statistics(&batch, &mut statistics.0);
+                worker.driver.add_link_statistics(&batch, &mut statistics.1);
+                statistics
+            };
+            statistics = self.threads.call_worker(index, add_batch).await?;
+        }
+        Some(statistics)
     }
 
     /// Of the busiest worker.
@@ -96,9 +113,9 @@ impl Worker for RelayWorker {
         driver.receive_interactive(relay, clock);
         driver.transmit_interactive(relay, clock);
         driver.receive_bulk(relay, clock);
-        let has_handshakes = relay.advance(clock.now());
+        let has_deferred_work = driver.measure_losses(relay) | relay.advance(clock.now());
         driver.transmit_interactive(relay, clock);
-        driver.transmit_bulk(relay, clock) || has_handshakes
+        driver.transmit_bulk(relay, clock) || has_deferred_work
     }
 
     fn next_deadline(&self) -> Instant {
@@ -114,7 +131,7 @@ impl Worker for RelayWorker {
     }
 
     fn record_load(&mut self, cpu_percent: u8) {
-        self.driver.measure_losses(&mut self.relay);
+        self.driver.request_loss_measurement();
         self.load.cpu_percent.store(cpu_percent, Relaxed);
         self.load.object_count.store(self.driver.link_count() + self.relay.circuit_count(), Relaxed);
     }

@@ -11,7 +11,7 @@ use tokio::{
 };
 use weir_directory::{Identity, Role};
 use weir_proto::{
-    Instant, Node,
+    Instant, KeySweep, Node,
     budget::{Budget, Reservation},
     link::{Action, Connection, Dial, Link, LinkId, OutputUrgency, credit::CreditPool},
     wire::Hello,
@@ -123,6 +123,7 @@ pub struct LinkDriver {
     deferred_reads: Vec<Token>,
     deferred_until: Instant,
     statistics: LinkStatistics,
+    loss_sweep: KeySweep<LinkId>,
     last_dial_error: Option<DialError>,
     path_checker: PathChecker,
     send_limiter: Option<SendLimiter>,
@@ -148,6 +149,7 @@ impl LinkDriver {
             deferred_reads: Vec::new(),
             deferred_until: Instant::NEVER,
             statistics: LinkStatistics::default(),
+            loss_sweep: KeySweep::default(),
             last_dial_error: None,
             send_limiter: None,
             thread_index: 0,
@@ -176,31 +178,52 @@ impl LinkDriver {
         self.last_dial_error.as_ref()
     }
 
+    /// Visits every link at once, so a relay uses [`Self::add_link_statistics`] instead.
     pub fn collect_statistics(&mut self) -> LinkStatistics {
-        let connections = self.links.values_mut().flatten().flatten();
-        let measure = |slot: &mut Slot| if let Slot::Open(io, _) = slot { io.measure_kernel_memory() } else { 0 };
-        let kernel_bytes = connections.map(measure).sum();
-        let get_fixed_size = |slot: &Slot| if let Slot::Open(_, memory) = slot { memory.fixed.size() } else { 0 };
-        let tunnel_bytes: usize = self.links.values().flatten().flatten().map(get_fixed_size).sum();
-        LinkStatistics { kernel_bytes, buffer_bytes: self.buffers.reserved() + tunnel_bytes, ..self.statistics }
+        let mut statistics = self.get_statistics();
+        self.add_link_statistics(&Vec::from_iter(self.links.keys().copied()), &mut statistics);
+        statistics
     }
 
-    /// Reports the kernel's retransmissions to the links that have bulk connections. Links to clients are many, and get
-    /// them only while they have a cap on their rate.
-    pub fn measure_losses(&mut self, node: &mut impl Node) {
-        for (&link, slots) in self.links.iter_mut().filter(|(_, slots)| slots.len() > 1) {
-            if classify_connection(node, (link, Connection::Interactive)) == TrafficClass::Client
-                && !node.links().needs_segment_counts(link)
-            {
-                continue;
+    /// Leaves out what [`Self::add_link_statistics`] adds.
+    pub fn get_statistics(&self) -> LinkStatistics {
+        LinkStatistics { buffer_bytes: self.buffers.reserved(), ..self.statistics }
+    }
+
+    /// Adds the kernel memory and the tunnel buffers of the links that are still open.
+    pub fn add_link_statistics(&mut self, ids: &[LinkId], statistics: &mut LinkStatistics) {
+        for id in ids {
+            for slot in self.links.get_mut(id).into_iter().flatten().flatten() {
+                let Slot::Open(io, memory) = slot else { continue };
+                statistics.kernel_bytes += io.measure_kernel_memory();
+                statistics.buffer_bytes += memory.fixed.size();
             }
-            let (sent_count, lost_count) = take_segment_counts(slots.iter_mut().flatten());
-            node.links().record_segments(link, sent_count, lost_count);
         }
-        self.measure_sampled_losses(node);
     }
 
-    /// Does the same for the links of the paths that clients are measuring.
+    /// Makes the next calls of [`Self::measure_losses`] visit every link that has bulk connections.
+    pub fn request_loss_measurement(&mut self) {
+        self.loss_sweep.request_pass();
+    }
+
+    /// Reports the kernel's retransmissions to a batch of links, and returns whether more are due. Links to clients are
+    /// many, and get them only while they have a cap on their rate.
+    pub fn measure_losses(&mut self, node: &mut impl Node) -> bool {
+        let list_links = || self.links.iter().filter(|(_, slots)| slots.len() > 1).map(|(&id, _)| id).collect();
+        for link in self.loss_sweep.take_batch(list_links) {
+            let Some(slots) = self.links.get_mut(&link) else { continue };
+            if classify_connection(node, (link, Connection::Interactive)) != TrafficClass::Client
+                || node.links().needs_segment_counts(link)
+            {
+                let (sent_count, lost_count) = take_segment_counts(slots.iter_mut().flatten());
+                node.links().record_segments(link, sent_count, lost_count);
+            }
+            node.links().record_sampled_segments(link, || take_segment_counts(slots.iter_mut().flatten()));
+        }
+        self.loss_sweep.is_pending()
+    }
+
+    /// Does the same at an endpoint, only for the links of the paths that clients are measuring.
     pub fn measure_sampled_losses(&mut self, node: &mut impl Node) {
         for (&link, slots) in self.links.iter_mut().filter(|(_, slots)| slots.len() > 1) {
             node.links().record_sampled_segments(link, || take_segment_counts(slots.iter_mut().flatten()));

@@ -5,6 +5,7 @@ use std::time::Duration;
 use super::{
     BURST_SIZE, CircuitControl, Class, Link, Slot,
     credit::{Permit, Urgency},
+    get_circuit,
 };
 use crate::{Instant, wire::Lane};
 
@@ -20,14 +21,16 @@ impl<T: Copy> Link<T> {
         // A sender cannot return a grant that it never heard of.
         self.control.link_credit |= self.control.reclaim.is_some();
         self.control.gossip_request |= self.incoming_gossip.take_request(now);
-        if self.has_active_lanes {
-            self.review_lanes(now);
-        }
-        if std::mem::take(&mut self.receiver.has_overdue_reports) {
-            self.queue_overdue_reports();
-        }
         if std::mem::take(&mut self.has_removed_circuits) {
             self.remove_stale_entries();
+        }
+        if !self.active_circuits.is_empty() {
+            self.review_lanes(now);
+        }
+        let mut shares =
+            std::mem::take(&mut self.overdue_shares).into_iter().filter_map(|it| self.shares.entries.get(it));
+        if shares.any(|share| Lane::ALL.into_iter().any(|lane| self.receiver.is_report_overdue(&share.credit, lane))) {
+            self.queue_overdue_reports();
         }
         // Whatever has found no write to join leaves now.
         self.control.circuit_credit |= !self.circuit_control.is_empty();
@@ -52,14 +55,15 @@ impl<T: Copy> Link<T> {
         self.circuit_control.retain(|(slot, _)| is_live(slot));
         self.held_reports.retain(|(slot, _)| is_live(slot));
         self.parked.iter_mut().for_each(|parked| parked.retain(is_live));
-        self.shares.remove_stale_keys(is_live);
+        self.shares.remove_stale_keys(self.active_circuits.iter().map(|&(_, key)| key), is_live);
         if self.circuits.is_empty() && self.circuits.capacity() > 4 {
             (self.circuits, self.indexes_by_id) = Default::default();
-            (self.shares, self.parked, self.circuit_control) = Default::default();
+            (self.shares, self.parked, self.circuit_control, self.active_circuits) = Default::default();
         }
     }
 
     fn review_lanes(&mut self, now: Instant) {
+        self.active_circuits.sort_unstable_by_key(|(slot, _)| slot.index);
         let is_probe_due = !self.receiver.is_saturated || now - self.probed_at >= SATURATED_PROBE_INTERVAL;
         // Probes are skipped while earlier control is unsent, which bounds the queue when the peer does not read.
         if is_probe_due && self.circuit_control.iter().all(|(_, control)| matches!(control, CircuitControl::Credit(_)))
@@ -67,27 +71,38 @@ impl<T: Copy> Link<T> {
             self.probed_at = now;
             self.probe_blocked_lanes();
         }
-        self.has_active_lanes = false;
-        for (_, circuit) in &mut self.circuits {
+        let mut keys: Vec<_> = self.active_circuits.iter().map(|&(_, key)| key).collect();
+        keys.sort_unstable();
+        keys.dedup();
+        for key in keys {
+            let Some(share) = self.shares.entries.get_mut(key) else { continue };
+            if share.circuits[Class::Paced as usize].is_empty() {
+                share.recent_cell_count =
+                    share.recent_cell_count.min(2 * u32::from(BURST_SIZE)).saturating_sub(BURST_SIZE.into());
+                share.debt_count = 0;
+            }
+        }
+        self.active_circuits.retain(|&(slot, key)| {
+            let is_share_active = self.shares.entries.get(key).is_some_and(|share| share.recent_cell_count > 0);
+            let Some(circuit) = get_circuit(&mut self.circuits, slot) else { return is_share_active };
             if !circuit.has_cells(Class::Paced) {
                 circuit.recent_cell_count = circuit.recent_cell_count.min(2 * BURST_SIZE).saturating_sub(BURST_SIZE);
             }
-            self.has_active_lanes |= circuit.lanes.iter().any(|lane| lane.has_cells) || circuit.recent_cell_count > 0;
-        }
-        for share in self.shares.entries.values_mut().filter(|it| it.circuits[Class::Paced as usize].is_empty()) {
-            share.recent_cell_count =
-                share.recent_cell_count.min(2 * u32::from(BURST_SIZE)).saturating_sub(BURST_SIZE.into());
-            share.debt_count = 0;
-            self.has_active_lanes |= share.recent_cell_count > 0;
-        }
+            circuit.is_active = is_share_active
+                || circuit.recent_cell_count > 0
+                || circuit.is_scheduled.contains(&true)
+                || circuit.lanes.iter().any(|lane| lane.has_cells);
+            circuit.is_active
+        });
+        self.active_circuits.shrink_to(2 * self.active_circuits.len());
     }
 
     fn probe_blocked_lanes(&mut self) {
         let is_paused = self.is_paused_for_credit();
         self.control.link_blocked |= is_paused;
         self.control.returned |= is_paused && self.sender.returned() > 0;
-        for (index, circuit) in &mut self.circuits {
-            let slot = Slot { index: index as u32, id: circuit.id };
+        for &(slot, _) in &self.active_circuits {
+            let Some(circuit) = get_circuit(&mut self.circuits, slot) else { continue };
             for (lane, state) in Lane::ALL.into_iter().zip(&mut circuit.lanes) {
                 let class = Class::from(lane) as usize;
                 // A circuit stays scheduled for as long as one of its paced lanes can send.

@@ -26,7 +26,11 @@ mod transmit;
 mod update_transfer;
 mod urgency;
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
 
 use slab::Slab;
 use weir_directory::{Name, Role, SignedCredential, SignedHead};
@@ -187,6 +191,8 @@ struct Circuit<T> {
     /// By class.
     is_scheduled: [bool; Class::COUNT],
     is_parked: [bool; Class::COUNT],
+    /// The circuit is in `Link::active_circuits`.
+    is_active: bool,
     /// Paced cells sent, less `BURST_SIZE` for each housekeeping that found those lanes empty.
     recent_cell_count: u16,
     /// Cells sent on the short lane while the bulk lane had some, less those sent on the bulk lane since.
@@ -255,8 +261,10 @@ pub struct Link<T> {
     has_removed_circuits: bool,
     /// Lanes that wait for link credit, in order of arrival.
     parked: [VecDeque<Slot>; Class::COUNT],
-    /// False only if no lane has cells or has sent any recently. Periodic work then leaves the circuits uncached.
-    has_active_lanes: bool,
+    /// The circuits that have cells or have sent some recently, with their shares. Periodic work visits no others.
+    active_circuits: Vec<(Slot, ShareKey)>,
+    /// The shares of several circuits that have had much of their window unreported since the last housekeeping.
+    overdue_shares: BTreeSet<ShareKey>,
     /// Of this node, when the link last wrote a record.
     cpu_load: CpuLoad,
     /// A `Credit` in the current record has let a lane send again.
@@ -322,7 +330,8 @@ impl<T: Copy> Link<T> {
             shares: Shares::default(),
             has_removed_circuits: false,
             parked: Default::default(),
-            has_active_lanes: false,
+            active_circuits: Vec::new(),
+            overdue_shares: BTreeSet::new(),
             cpu_load: CpuLoad::Normal,
             has_unblocked_lane: false,
             deferral: Deferral::default(),
@@ -453,8 +462,18 @@ impl<T: Copy> Link<T> {
         credit::CreditBalance::new(&self.sender, &self.receiver)
     }
 
-    fn count_waiting(&self, counts: &mut WaitCounts) {
-        for (_, circuit) in &self.circuits {
+    fn select_active_circuits(&self) -> impl Iterator<Item = &Circuit<T>> {
+        let slots = self.active_circuits.iter().map(|(slot, _)| slot);
+        slots.filter_map(|slot| self.circuits.get(slot.index as usize).filter(|circuit| circuit.id == slot.id))
+    }
+
+    /// Includes every circuit that has cells to send.
+    pub(crate) fn list_active_circuits(&self) -> impl Iterator<Item = T> {
+        self.select_active_circuits().map(|circuit| circuit.owner)
+    }
+
+    pub(crate) fn count_waiting(&self, counts: &mut WaitCounts) {
+        for circuit in self.select_active_circuits() {
             for lane in Lane::ALL.into_iter().filter(|&lane| circuit.lanes[lane as usize].has_cells) {
                 let (state, share) = (&circuit.lanes[lane as usize], &self.shares.entries[circuit.share]);
                 let class = Class::from(lane) as usize;
@@ -487,6 +506,7 @@ impl<T: Copy> Link<T> {
             lanes,
             is_scheduled,
             is_parked,
+            is_active: false,
             recent_cell_count,
             short_lead_count: 0,
             handshake_frame,

@@ -22,8 +22,6 @@ use crate::{
 
 const STARTING_RETRY_DELAY: Duration = Duration::from_millis(500);
 const FULL_RETRY_DELAY: Duration = Duration::from_secs(2);
-/// A client that is only late answers within this time of the report of its silence.
-const SILENCE_MARGIN: Duration = Duration::from_secs(1);
 
 pub(super) struct Circuit {
     pub hop_index: u8,
@@ -280,13 +278,9 @@ impl Relay {
 
     /// Under pressure, ends the largest circuits of silent clients now instead of at `client_link_timeout`. The reason is
     /// the one that the timeout would give, so both ends hold the streams. No share depends on this, but each is larger.
-    pub(super) fn release_silent_circuits(&mut self, now: Instant) {
-        if self.shared.credit_pool.get_pressure() == Pressure::Low {
-            return;
-        }
-        let silent = self.circuits.iter().filter(|(_, circuit)| now - circuit.client_silent_at >= SILENCE_MARGIN);
-        let mut sizes: Vec<_> = silent.map(|(key, circuit)| (circuit.count_queued_cells(), key)).collect();
-        sizes.retain(|&(cell_count, _)| cell_count > Lane::ALL.len());
+    /// `sizes` has the queued cells of each candidate.
+    pub(super) fn release_silent_circuits(&mut self, mut sizes: Vec<(usize, CircuitKey)>) {
+        sizes.retain(|&(_, key)| self.circuits.get(key).is_some_and(|it| it.client_silent_at != Instant::NEVER));
         sizes.sort_unstable();
         let teardown = Teardown::reported_by(Reason::ClientLinkSilent, &self.shared.name);
         while self.shared.credit_pool.get_pressure() != Pressure::Low

@@ -12,7 +12,9 @@ mod renewal;
 mod sample;
 mod shared;
 mod shedding;
+mod statistics;
 mod statuses;
+mod sweeps;
 mod updates;
 mod witness;
 
@@ -24,21 +26,22 @@ use std::{
 
 use rand::{SeedableRng, rngs::StdRng};
 use slotmap::{SecondaryMap, SlotMap};
-use weir_directory::{Directory, Name, Status, StatusBody};
+use weir_directory::{Directory, Name};
 
-pub use self::shared::RelayShared;
 use self::{
     circuits::Circuit,
     forward::Forwarder,
     gossip::PeerSearch,
     neighbors::{ClientLinks, LinkState, Neighbor},
     publication::Publication,
+    sweeps::Sweeps,
     witness::Witness,
 };
+pub use self::{shared::RelayShared, statistics::RelayStatistics};
 use crate::{
     Instant, Node,
     handshake_queue::{HandshakeQueue, HandshakeRequest},
-    link::{Connection, Incoming, LinkEvent, LinkId, LinkTable, Tuning, WaitCounts},
+    link::{Connection, Incoming, LinkEvent, LinkId, LinkTable, Tuning},
     wire::{AccountId, CELL_SIZE, CloseReason, Notice, Teardown},
 };
 
@@ -99,35 +102,6 @@ pub struct CircuitSide {
     side: Side,
 }
 
-#[derive(Debug, Clone, Default)]
-pub struct RelayStatistics {
-    pub circuit_count: usize,
-    pub client_link_count: usize,
-    pub other_link_count: usize,
-    /// Relays that have admitted this one and answer on their link.
-    pub linked_relay_count: usize,
-    /// Relays whose last link or dial failed.
-    pub unreachable_relay_count: usize,
-    /// Pairs of a relay and an attached connector, in the statuses that all workers share.
-    pub known_attachment_count: usize,
-    /// Links to relays and connectors. Only the first worker counts them.
-    pub degraded_link_count: usize,
-    pub queued_cell_count: usize,
-    /// The most cells that any one circuit holds now.
-    pub largest_circuit_cell_count: usize,
-    /// What links reserve with or without circuits: unspent link credit and their smallest writes.
-    pub link_reserved_bytes: usize,
-    pub pending_handshake_count: usize,
-    pub forwarded_cell_count: u64,
-    pub created_circuit_count: u64,
-    /// Circuits whose clients were asked to move them.
-    pub shed_circuit_count: u64,
-    /// By [`crate::wire::Reason::code`].
-    pub refused_circuit_counts: BTreeMap<&'static str, u64>,
-    pub destroyed_circuit_counts: BTreeMap<&'static str, u64>,
-    pub waiting: WaitCounts,
-}
-
 pub struct Relay {
     shared: Arc<RelayShared>,
     worker_index: u8,
@@ -158,6 +132,7 @@ pub struct Relay {
     is_draining: bool,
     /// The last sweep found that circuits should move to other relays.
     is_hot: bool,
+    sweeps: Sweeps,
     tick_at: Instant,
     sweep_at: Instant,
     /// The forwarder's count at the last sweep.
@@ -189,6 +164,7 @@ impl Relay {
             statistics: RelayStatistics::default(),
             is_draining: false,
             is_hot: false,
+            sweeps: Sweeps::default(),
             tick_at: Instant::ZERO,
             sweep_at: Instant::ZERO,
             swept_cell_count: 0,
@@ -212,43 +188,10 @@ impl Relay {
         self.select_neighbor_rtts(weir_directory::Role::Relay).count()
     }
 
-    /// Visits every circuit, so it is for a metrics scrape and not for the event loop.
-    pub fn collect_statistics(&self) -> RelayStatistics {
-        let count_attachments = |status: &Status| match &status.body {
-            StatusBody::Relay(relay) => relay.connector_rtts.len(),
-            StatusBody::Connector(_) => 0,
-        };
-        let known_attachment_count = self.shared.statuses.lock().iter().map(count_attachments).sum();
-        let unspent_cells: u64 = self.links.iter().map(|(_, link)| link.get_credit_balance().outstanding).sum();
-        let circuits = self.circuits.values().take_while(|_| self.forwarder.queued_cell_count > 0);
-        RelayStatistics {
-            known_attachment_count,
-            linked_relay_count: self.count_linked_relays(),
-            degraded_link_count: self.publication.monitor.select_degraded_links().count(),
-            link_reserved_bytes: unspent_cells as usize * crate::link::credit::CELL_COST
-                + self.count_link_overhead_bytes(),
-            unreachable_relay_count: self
-                .directory
-                .as_ref()
-                .map_or(0, |directory| neighbors::select_unreachable_relays(&self.neighbors, directory).count()),
-            circuit_count: self.circuits.len(),
-            client_link_count: self.link_states.len() - self.infrastructure_links.len(),
-            other_link_count: self.infrastructure_links.len(),
-            queued_cell_count: self.forwarder.queued_cell_count,
-            largest_circuit_cell_count: circuits.map(|it| it.count_queued_cells()).max().unwrap_or(0),
-            pending_handshake_count: self.handshakes.len(),
-            forwarded_cell_count: self.forwarder.forwarded_cell_count,
-            waiting: self.links.count_waiting(),
-            ..self.statistics.clone()
-        }
-    }
-
     fn run_tick(&mut self, now: Instant) {
         self.refresh_directory(now);
         if self.shared.is_draining() && !std::mem::replace(&mut self.is_draining, true) {
-            for circuit in self.circuits.values() {
-                self.links.send_notice(circuit.previous, Notice::Draining { hop_index: circuit.hop_index });
-            }
+            self.sweeps.drain.request_pass();
         }
         for id in std::mem::take(&mut self.unreported_silent_links) {
             self.report_silent_client(now, id);
@@ -263,10 +206,10 @@ impl Relay {
             if self.worker_index == 0 {
                 self.shared.update_caches.iter().for_each(|cache| cache.lock().remove_unused());
             }
-            self.shed_circuits(now);
-            self.release_silent_circuits(now);
+            self.start_load_sweep();
             self.forwarder.release_idle_memory(&mut self.circuits);
         }
+        self.continue_sweeps(now);
         // A dial may reuse the slot of a link that was closed above, so that link's state must be removed first.
         self.process_link_events(now);
         if self.worker_index == 0 {
@@ -295,6 +238,8 @@ impl Node for Relay {
         if now >= self.tick_at {
             self.tick_at = now + TICK_INTERVAL;
             self.run_tick(now);
+        } else {
+            self.continue_sweeps(now);
         }
         let has_more_handshakes = self.run_handshakes(now);
         self.process_link_events(now);
@@ -302,7 +247,7 @@ impl Node for Relay {
     }
 
     fn next_deadline(&self) -> Instant {
-        self.tick_at.min(self.links.next_deadline())
+        if self.sweeps.is_pending() { Instant::ZERO } else { self.tick_at.min(self.links.next_deadline()) }
     }
 
     fn poll_transmit(&mut self, now: Instant, link: LinkId, connection: Connection, buffer: &mut [u8]) -> usize {

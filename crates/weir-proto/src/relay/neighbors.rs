@@ -162,12 +162,17 @@ impl Relay {
 
     /// What this worker's links reserve apart from credit. The first worker adds the updates that all of them share.
     pub fn count_link_overhead_bytes(&self) -> usize {
-        let reservations = self.link_states.values().filter_map(|state| state.reservation.as_ref());
+        self.link_states.keys().map(|id| self.count_overhead_bytes(id)).sum::<usize>() + self.count_update_cache_bytes()
+    }
+
+    pub(super) fn count_overhead_bytes(&self, id: LinkId) -> usize {
+        let reservation = self.link_states.get(id).and_then(|state| state.reservation.as_ref());
+        reservation.map_or(0, Reservation::size) + self.links.get(id).map_or(0, Link::count_gossip_bytes)
+    }
+
+    pub(super) fn count_update_cache_bytes(&self) -> usize {
         let caches = self.shared.update_caches.iter().filter(|_| self.worker_index == 0);
-        (reservations.map(Reservation::size))
-            .chain(self.links.iter().map(|(_, link)| link.count_gossip_bytes()))
-            .chain(caches.map(|cache| cache.lock().list_reserved_sizes().sum()))
-            .sum()
+        caches.map(|cache| cache.lock().list_reserved_sizes().sum::<usize>()).sum()
     }
 
     fn create_link_options(&self, role: Role) -> LinkOptions {
@@ -338,6 +343,7 @@ impl Relay {
             ids.iter().for_each(|&id| self.links.set_sibling_count(id, ids.len()));
             if ids.is_empty() {
                 self.client_links.remove(name);
+                self.shared.placements.lock().queue_review(now, name);
             }
         }
         if *role != Role::Client {
@@ -416,13 +422,13 @@ impl Relay {
         if self.directory.as_ref().is_some_and(|current| Arc::ptr_eq(current, &directory)) {
             return;
         }
-        self.close_links_where(|_, peer| match &peer.signed_credential {
-            Some(signed) => directory.check_revocation(signed).err(),
-            None => directory.get_node(peer.name.as_str()).is_none().then_some(AdmissionError::NotListed),
-        });
-        // A dialed relay that has enrolled again under a new key is no longer the one on this link.
         let previous = self.directory.replace(directory.clone());
-        self.close_links_where(|link, peer| {
+        // A revoked relay or connector carries many clients' circuits, so it does not wait for the sweep.
+        self.close_revoked_links(self.infrastructure_links.clone());
+        self.sweeps.revocation.request_pass();
+        self.continue_revocation_sweep();
+        // A dialed relay that has enrolled again under a new key is no longer the one on this link.
+        self.close_links_where(self.infrastructure_links.clone(), |link, peer| {
             let get_keys = |directory: &Directory| directory.get_node(peer.name.as_str());
             let has_new_keys = link.is_dialer() && previous.as_deref().and_then(get_keys) != get_keys(&directory);
             has_new_keys.then_some(AdmissionError::Revoked)
@@ -430,9 +436,21 @@ impl Relay {
         self.neighbors.retain(|name, _| directory.get_node(name.as_str()).is_some());
     }
 
-    fn close_links_where(&mut self, check: impl Fn(&Link<CircuitSide>, &Peer) -> Option<AdmissionError>) {
-        let refusals: Vec<_> =
-            self.links.iter().filter_map(|(id, link)| Some((id, check(link, link.peer())?))).collect();
+    pub(super) fn close_revoked_links(&mut self, ids: Vec<LinkId>) {
+        let Some(directory) = self.directory.clone().filter(|_| !ids.is_empty()) else { return };
+        self.close_links_where(ids, |_, peer| match &peer.signed_credential {
+            Some(signed) => directory.check_revocation(signed).err(),
+            None => directory.get_node(peer.name.as_str()).is_none().then_some(AdmissionError::NotListed),
+        });
+    }
+
+    pub(super) fn close_links_where(
+        &mut self,
+        ids: Vec<LinkId>,
+        check: impl Fn(&Link<CircuitSide>, &Peer) -> Option<AdmissionError>,
+    ) {
+        let links = ids.into_iter().filter_map(|id| Some((id, self.links.get(id)?)));
+        let refusals: Vec<_> = links.filter_map(|(id, link)| Some((id, check(link, link.peer())?))).collect();
         for (id, error) in refusals {
             if !self.has_peer_renewed(id, error) {
                 self.links.close(id, CloseReason::Refused(error));
@@ -442,20 +460,10 @@ impl Relay {
 
     /// Runs once a second.
     pub(super) fn sweep_links(&mut self, now: Instant) {
-        let unix_time = self.shared.unix_time();
-        if unix_time.is_multiple_of(4) {
-            let is_directory_expired = self.directory.as_ref().is_some_and(|it| unix_time >= it.head().expires_at);
-            self.close_links_where(|_, peer| match &peer.signed_credential {
-                Some(signed) if unix_time >= signed.credential.expires_at => Some(AdmissionError::Expired),
-                _ => (is_directory_expired && peer.role == Role::Client).then_some(AdmissionError::DirectoryExpired),
-            });
+        if self.shared.unix_time().is_multiple_of(4) {
+            self.sweeps.expiry.request_pass();
         }
-        if unix_time.is_multiple_of(16) {
-            self.shared
-                .placements
-                .lock()
-                .remove_unused(now, self.worker_index, |it| self.client_links.contains_key(it));
-        }
+        self.shared.placements.lock().remove_unused(now, self.worker_index, |it| self.client_links.contains_key(it));
         // Clients avoid a relay that is listed as down, so no extension would ever show that it has returned.
         let down = self.neighbors.iter().filter(|(_, neighbor)| neighbor.is_down).map(|(name, _)| name.clone());
         for name in down.collect::<Vec<_>>() {

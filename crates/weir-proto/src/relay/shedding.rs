@@ -31,48 +31,56 @@ pub(super) struct Activity {
     asked_at: Instant,
 }
 
+/// What a sweep of the circuits does with their activity.
+pub(super) enum Shedding {
+    /// Loss and delay do not end when some circuits have left, so every circuit in use is asked.
+    Evacuate,
+    /// The first hot sweep only starts the counts, which also lets a short peak pass.
+    StartCounts,
+    /// Collects the cell counts of the circuits in use, and whether each may be asked.
+    Compare(Vec<(CircuitKey, u32, bool)>),
+}
+
 impl Relay {
     /// Runs once a second.
-    pub(super) fn shed_circuits(&mut self, now: Instant) {
+    pub(super) fn plan_shedding(&mut self) -> Option<Shedding> {
         let impairment = self.shared.get_impairment();
+        let has_spare_relay = || self.directory.as_ref().is_some_and(|directory| self.has_spare_relay(directory));
         if impairment.estimate_delay() >= EVACUATION_DELAY && impairment.saturated_kbit_s.is_none() {
-            return self.evacuate_circuits(now);
+            return has_spare_relay().then_some(Shedding::Evacuate);
         }
         let is_busy = self.shared.get_load_percent() >= SHEDDING_LOAD_PERCENT || impairment.saturated_kbit_s.is_some();
         let is_hot = if is_busy { self.circuit_counts.len() >= MIN_CONTENDING_COUNT } else { impairment.is_degraded() }
-            && self.directory.as_ref().is_some_and(|directory| self.has_spare_relay(directory));
-        // The first hot sweep only starts the counts, which also lets a short peak pass.
+            && has_spare_relay();
         let was_hot = std::mem::replace(&mut self.is_hot, is_hot);
-        if !is_hot {
-            return;
+        is_hot.then(|| if was_hot { Shedding::Compare(Vec::new()) } else { Shedding::StartCounts })
+    }
+
+    pub(super) fn review_activity(&mut self, now: Instant, key: CircuitKey, shedding: &mut Shedding) {
+        let Some(activity) = self.circuits.get_mut(key).map(|circuit| &mut circuit.activity) else { return };
+        let cell_count @ 1.. = std::mem::take(&mut activity.cell_count) else { return };
+        let may_ask = now - activity.asked_at >= NOTICE_INTERVAL;
+        match shedding {
+            Shedding::Evacuate if may_ask => self.ask_to_leave(now, key),
+            Shedding::Compare(counts) => counts.push((key, cell_count, may_ask)),
+            _ => {}
         }
-        let counts =
-            self.circuits.iter_mut().map(|(key, circuit)| (key, std::mem::take(&mut circuit.activity.cell_count)));
-        let counts: Vec<_> = counts.filter(|&(_, cell_count)| was_hot && cell_count > 0).collect();
-        let mean_count = counts.iter().map(|&(_, cell_count)| cell_count as usize).sum::<usize>() / counts.len().max(1);
-        let busier =
-            counts.into_iter().filter(|&(_, cell_count)| cell_count as usize >= mean_count / 2).map(|(key, _)| key);
+    }
+
+    /// Follows the [`Self::review_activity`] of every circuit.
+    pub(super) fn shed_circuits(&mut self, now: Instant, shedding: Shedding) {
+        let Shedding::Compare(counts) = shedding else { return };
+        let mean_count = counts.iter().map(|&(_, count, _)| count as usize).sum::<usize>() / counts.len().max(1);
+        let busier = counts.into_iter().filter(|&(_, cell_count, _)| cell_count as usize >= mean_count / 2);
         let shed_count = busier.clone().count().div_ceil(SHED_DIVISOR).min(MAX_SHED_COUNT);
-        let candidates = busier.filter(|&key| now - self.circuits[key].activity.asked_at >= NOTICE_INTERVAL);
+        let candidates = busier.filter_map(|(key, _, may_ask)| may_ask.then_some(key));
         for key in candidates.sample(&mut self.rng, shed_count) {
             self.ask_to_leave(now, key);
         }
     }
 
-    /// Loss and delay do not end when some circuits have left, so every circuit in use is asked.
-    fn evacuate_circuits(&mut self, now: Instant) {
-        if !self.directory.as_ref().is_some_and(|directory| self.has_spare_relay(directory)) {
-            return;
-        }
-        let is_due = |activity: &mut Activity| {
-            std::mem::take(&mut activity.cell_count) > 0 && now - activity.asked_at >= NOTICE_INTERVAL
-        };
-        let keys = self.circuits.iter_mut().filter_map(|(key, circuit)| is_due(&mut circuit.activity).then_some(key));
-        keys.collect::<Vec<_>>().into_iter().for_each(|key| self.ask_to_leave(now, key));
-    }
-
     fn ask_to_leave(&mut self, now: Instant, key: CircuitKey) {
-        let circuit = &mut self.circuits[key];
+        let Some(circuit) = self.circuits.get_mut(key) else { return };
         circuit.activity.asked_at = now;
         self.links.send_notice(circuit.previous, Notice::Overloaded { hop_index: circuit.hop_index });
         self.statistics.shed_circuit_count += 1;

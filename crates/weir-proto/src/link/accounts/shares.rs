@@ -204,7 +204,8 @@ impl Shares {
     }
 
     /// Drops the keys of removed shares and circuits, so that they cannot pile up while the link is blocked.
-    pub fn remove_stale_keys(&mut self, is_live: impl Fn(&Slot) -> bool) {
+    /// Only `active_keys` can have scheduled circuits.
+    pub fn remove_stale_keys(&mut self, active_keys: impl Iterator<Item = ShareKey>, is_live: impl Fn(&Slot) -> bool) {
         for scheduler in self
             .schedulers
             .iter_mut()
@@ -213,7 +214,8 @@ impl Shares {
         {
             scheduler.retain(|&key| self.entries.contains_key(key));
         }
-        for share in self.entries.values_mut() {
+        for key in active_keys {
+            let Some(share) = self.entries.get_mut(key) else { continue };
             let circuit_count = share.credit.circuit_count as usize;
             share.circuits.iter_mut().filter(|it| it.len() > circuit_count).for_each(|it| it.retain(&is_live));
         }

@@ -359,7 +359,6 @@ impl LaneReceiver {
         }
         let is_floor_freed = was_floor_occupied && self.floor_end <= self.freed;
         let share_urgency = share.get_report_urgency(link.account_window, lane);
-        link.has_overdue_reports |= share_urgency.is_some();
         if is_floor_freed || self.freed >= self.report_at + u64::from(self.report_slack) {
             Some(Urgency::Immediate)
         } else {
@@ -369,7 +368,7 @@ impl LaneReceiver {
 
     /// Whether the lane has freed cells that, unreported, keep its account's other lanes from the window.
     pub fn is_report_overdue(&self, link: &LinkReceiver, share: &ShareCredit, lane: Lane) -> bool {
-        self.unreported_count > 0 && share.get_report_urgency(link.account_window, lane).is_some()
+        self.unreported_count > 0 && link.is_report_overdue(share, lane)
     }
 
     /// For a report, and for a circuit that has ended.
@@ -421,8 +420,6 @@ pub(super) struct LinkReceiver {
     account_window: u64,
     /// The links that the peer's identity has to this relay, if it is a client.
     pub sibling_count: u32,
-    /// Some lane may have [`LaneReceiver::is_report_overdue`].
-    pub has_overdue_reports: bool,
     last_report: LinkReport,
     interactive_reserve: u64,
     /// The CPU of this node or of one behind it is saturated.
@@ -458,13 +455,17 @@ impl LinkReceiver {
             full_initial_window,
             account_window,
             sibling_count: 1,
-            has_overdue_reports: false,
             last_report: LinkReport::default(),
             interactive_reserve: 0,
             is_saturated: false,
             turn_timeout_at: None,
             is_awaiting_turn: false,
         }
+    }
+
+    /// Whether the freed cells of the share's circuits, unreported, take much of its window for `lane`.
+    pub fn is_report_overdue(&self, share: &ShareCredit, lane: Lane) -> bool {
+        share.get_report_urgency(self.account_window, lane).is_some()
     }
 
     fn outstanding(&self) -> u64 {

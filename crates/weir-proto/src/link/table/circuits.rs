@@ -127,7 +127,9 @@ impl<T: Copy> LinkTable<T> {
         if std::mem::replace(&mut state.has_cells, true) {
             return link.is_deferring();
         }
-        link.has_active_lanes = true;
+        if !std::mem::replace(&mut circuit.is_active, true) {
+            link.active_circuits.push((slot, circuit.share));
+        }
         if lane == Lane::Short {
             link.shares.request_advance(circuit.share);
         }
@@ -146,6 +148,9 @@ impl<T: Copy> LinkTable<T> {
             self.accounts.record_bulk_cells(share, cell_count as usize);
         }
         let urgency = receiver.free_cells(&mut link.receiver, &mut share.credit, lane, cell_count);
+        if urgency.is_some() && share.credit.circuit_count > 1 && link.receiver.is_report_overdue(&share.credit, lane) {
+            link.overdue_shares.insert(circuit.share);
+        }
         if lane != Lane::Interactive {
             // A client whose cells wait here has no use for more link credit until they leave.
             link.receiver.request_turn(self.timers_handled_at, id, &mut self.turns);

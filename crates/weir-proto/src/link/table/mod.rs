@@ -183,7 +183,7 @@ impl<T: Copy> LinkTable<T> {
 
     pub fn count_waiting(&self) -> WaitCounts {
         let mut counts = WaitCounts::default();
-        self.links.values().filter(|link| link.has_active_lanes).for_each(|link| link.count_waiting(&mut counts));
+        self.links.values().for_each(|link| link.count_waiting(&mut counts));
         counts
     }
 

@@ -5,7 +5,7 @@ use weir_proto::{
     connector::{ConnectorConfig, ServiceLimits},
     wire::{Outcome, Reason},
 };
-use weir_sim::{Expectation, Failure, Fault, StreamPlan, get_service_name};
+use weir_sim::{AccessLink, Expectation, Failure, Fault, StreamPlan, get_service_name};
 
 use super::*;
 
@@ -81,6 +81,43 @@ fn a_revocation_ends_the_sessions_of_every_worker() -> TestResult {
     let connector = simulation.get_connector(get_first_host(&simulation, Role::Connector)).unwrap();
     assert_eq!((connector.count_sessions(), connector.count_circuits(), connector.budget().reserved()), (0, 0, 0));
     Ok(())
+}
+
+/// Starts `sessions_per_client` sessions at each client, revokes every third client, and checks each stream 5 s later.
+fn check_revocation_among_many(client_count: usize, sessions_per_client: u64) -> TestResult {
+    let mut topology = create_topology(3);
+    topology.connector_config.worker_count = 4;
+    (1..client_count).for_each(|_| _ = topology.add_client(0, AccessLink::BROADBAND));
+    let (mut simulation, _) = start_simulation(topology, 1)?;
+    simulation.expectation = Expectation::Safety;
+    let clients = simulation.topology().select_hosts(Role::Client);
+    for (isolation_key, &client) in (0..sessions_per_client).flat_map(|key| clients.iter().map(move |it| (key, it))) {
+        simulation.add_stream(StreamPlan { isolation_key, ..StreamPlan::keystrokes(client, 0, seconds(10), 100) });
+    }
+    simulation.run_for(seconds(5))?;
+    assert_eq!(count_accepted(&simulation), client_count * sessions_per_client as usize);
+    let revoked: Vec<_> = clients.into_iter().skip(2).step_by(3).collect();
+    revoked.iter().try_for_each(|&client| simulation.inject_fault(Fault::Revoke(client)))?;
+    simulation.run_for(seconds(5))?;
+    let reset = Outcome::Reset(Reason::Refused(AdmissionError::Revoked));
+    for stream in simulation.streams() {
+        let expected_outcome = revoked.contains(&stream.plan.client_host).then_some(reset);
+        assert_eq!(stream.ends().map(|end| end.outcome).collect::<Vec<_>>(), [expected_outcome; 2]);
+    }
+    let connector = simulation.get_connector(get_first_host(&simulation, Role::Connector)).unwrap();
+    assert_eq!(connector.count_sessions(), (client_count - revoked.len()) * sessions_per_client as usize);
+    Ok(())
+}
+
+#[test]
+fn a_revocation_cuts_the_right_sessions_among_300() -> TestResult {
+    check_revocation_among_many(3, 100)
+}
+
+/// Each relay has more client links than one batch of its sweep.
+#[test]
+fn revocations_cut_the_right_clients_among_600() -> TestResult {
+    check_revocation_among_many(600, 1)
 }
 
 #[test]
