@@ -267,7 +267,6 @@ impl Connector {
         self.update_observations(now);
         self.expire_unjoined_circuits(now);
         self.shared.services.lock().admission.run_tick(now);
-        self.shared.recount_oldest_sessions();
         self.sweeps.run_tick(now);
     }
 }

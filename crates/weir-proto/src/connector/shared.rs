@@ -62,8 +62,6 @@ pub struct ConnectorShared {
     pub(super) access_observer: OnceLock<super::access::AccessObserver>,
     pub(super) client_reports: Mutex<super::client_reports::ClientReportTable>,
     pub(super) statistics: Mutex<StatisticsTable>,
-    /// Unlike the others, it is taken before a session's lock.
-    pub(super) recount_lock: Mutex<()>,
     /// Those that concern every session.
     pub(super) observations: Mutex<Observations>,
     /// Tells this process from others of the same connector.
@@ -141,7 +139,6 @@ impl ConnectorShared {
             access_observer: OnceLock::new(),
             client_reports: Mutex::default(),
             statistics: Mutex::default(),
-            recount_lock: Mutex::default(),
             observations: Mutex::default(),
             process: config.predecessor.as_ref().map_or(now.as_micros(), |predecessor| predecessor.process),
             unjoined_circuits: Mutex::default(),

@@ -1,12 +1,9 @@
 //! Keeps the sum of all sessions' statistics, so that a metrics scrape visits only the sessions that have been used.
 
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
 
 use super::{ConnectorSession, ConnectorShared, SessionHandle};
 use crate::endpoint::EngineStatistics;
-
-/// Without scrapes, this many sessions are recounted in each tick, which releases those that have ended.
-const RECOUNTS_PER_TICK: usize = 512;
 
 type Counts = [usize; 7];
 
@@ -14,8 +11,8 @@ type Counts = [usize; 7];
 pub(super) struct StatisticsTable {
     /// The sum of the sessions' `counts`.
     totals: Counts,
-    /// The sessions that have `is_outdated` set.
-    outdated_sessions: VecDeque<SessionHandle>,
+    /// The sessions that have `is_outdated` set, by number.
+    outdated_sessions: BTreeMap<u64, SessionHandle>,
 }
 
 #[derive(Default)]
@@ -41,8 +38,21 @@ fn list_counts(statistics: &mut EngineStatistics) -> [&mut usize; 7] {
 impl ConnectorSession {
     /// The dispatcher calls this after each use of the session, which `handle` names.
     pub(super) fn invalidate_statistics(&mut self, handle: &SessionHandle) {
-        if !std::mem::replace(&mut self.statistics.is_outdated, true) {
-            self.shared.statistics.lock().outdated_sessions.push_back(handle.clone());
+        if self.has_ended() {
+            // The table must not keep the session until the next scrape.
+            self.recount_statistics();
+        } else if !std::mem::replace(&mut self.statistics.is_outdated, true) {
+            self.shared.statistics.lock().outdated_sessions.insert(self.number, handle.clone());
+        }
+    }
+
+    fn recount_statistics(&mut self) {
+        let counts = list_counts(&mut self.engine.collect_statistics()).map(|count| *count);
+        let previous = std::mem::replace(&mut self.statistics, SessionStatistics { counts, is_outdated: false });
+        let mut table = self.shared.statistics.lock();
+        table.outdated_sessions.remove(&self.number);
+        for ((total, count), previous) in table.totals.iter_mut().zip(counts).zip(previous.counts) {
+            *total = *total + count - previous;
         }
     }
 }
@@ -50,10 +60,15 @@ impl ConnectorSession {
 impl ConnectorShared {
     /// Leaves out `unbounded_wait`, which [`Self::audit_statistics`] finds.
     pub fn collect_statistics(&self) -> EngineStatistics {
-        // One caller at a time, so that none returns while another holds a session that it has not recounted yet.
-        let _guard = self.recount_lock.lock();
-        let outdated_count = self.statistics.lock().outdated_sessions.len();
-        self.recount_sessions(outdated_count);
+        let mut first_number = 0;
+        let find_next = |first_number| {
+            let table = self.statistics.lock();
+            table.outdated_sessions.range(first_number..).next().map(|(&number, handle)| (number, handle.clone()))
+        };
+        while let Some((number, handle)) = find_next(first_number) {
+            handle.0.lock().recount_statistics();
+            first_number = number + 1;
+        }
         let mut statistics = EngineStatistics::default();
         list_counts(&mut statistics).into_iter().zip(self.statistics.lock().totals).for_each(|(it, total)| *it = total);
         statistics
@@ -63,22 +78,5 @@ impl ConnectorShared {
     pub fn audit_statistics(&self) -> EngineStatistics {
         let add_session = |statistics, handle: &SessionHandle| handle.0.lock().engine.add_statistics(statistics);
         self.list_sessions().iter().fold(EngineStatistics::default(), add_session)
-    }
-
-    /// Does nothing during a scrape.
-    pub(super) fn recount_oldest_sessions(&self) {
-        self.recount_lock.try_lock().into_iter().for_each(|_guard| self.recount_sessions(RECOUNTS_PER_TICK));
-    }
-
-    fn recount_sessions(&self, max_count: usize) {
-        for handle in std::iter::from_fn(|| self.statistics.lock().outdated_sessions.pop_front()).take(max_count) {
-            let session = &mut *handle.0.lock();
-            let counts = list_counts(&mut session.engine.collect_statistics()).map(|count| *count);
-            let previous = std::mem::replace(&mut session.statistics, SessionStatistics { counts, is_outdated: false });
-            for ((total, count), previous) in self.statistics.lock().totals.iter_mut().zip(counts).zip(previous.counts)
-            {
-                *total = *total + count - previous;
-            }
-        }
     }
 }
