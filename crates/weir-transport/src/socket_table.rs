@@ -69,6 +69,11 @@ impl SocketTable {
         self.find_entry(libc::IPPROTO_TCP, local, remote)
     }
 
+    /// Whether the TCP socket, which was bound to no device, has ended or is in TIME-WAIT.
+    pub fn is_closed(&mut self, local: SocketAddr, remote: SocketAddr) -> io::Result<bool> {
+        Ok(self.query_sockets(libc::IPPROTO_TCP, local, remote, Some(0))?.is_empty())
+    }
+
     /// Returns the UDP socket that would receive a datagram from `remote` to `local`.
     pub fn find_udp_socket(&mut self, local: SocketAddr, remote: SocketAddr) -> io::Result<Option<SocketEntry>> {
         // For UDP the kernel takes the source and the destination of a packet.

@@ -1,6 +1,6 @@
 //! Opens a stream for each connection of an application.
 
-use std::{io, net::SocketAddr, sync::Arc, time::Duration};
+use std::{io, net::SocketAddr, os::fd::AsRawFd, sync::Arc, time::Duration};
 
 use socket2::{Domain, Socket, Type};
 use tokio::{net::TcpStream, time::timeout};
@@ -33,14 +33,22 @@ async fn open_stream(session: &Session, attempt: Attempt) -> io::Result<weir_end
     let socket = {
         // While this lock is held, the splicer cannot see the SYN.
         let mut splicer = session.splicer.lock();
-        start_connect(attempt.mirror, attempt.key.remote).inspect(|_| splicer.announce_mirror(attempt))?
+        connect_mirror(attempt.mirror, attempt.key.remote).inspect(|_| splicer.announce_mirror(attempt))?
     };
     timeout(MIRROR_TIMEOUT, socket.writable()).await??;
     socket.take_error()?.map_or(Ok(()), Err)?;
     session.gateway.attach_socket(service, destination, socket).await.map_err(|error| io::Error::other(error.reason))
 }
 
-fn start_connect(mirror: SocketAddr, remote: SocketAddr) -> io::Result<TcpStream> {
+/// No `connect` of the computer chooses a port that a socket has bound, so only a port that `connect` cannot give is bound.
+fn connect_mirror(mirror: SocketAddr, remote: SocketAddr) -> io::Result<TcpStream> {
+    match start_connect(remote, |socket| restrict_source(socket, mirror)) {
+        Ok(socket) if socket.local_addr()? == mirror => Ok(socket),
+        _ => start_connect(remote, |socket| socket.bind(&mirror.into())),
+    }
+}
+
+fn start_connect(remote: SocketAddr, bind: impl FnOnce(&Socket) -> io::Result<()>) -> io::Result<TcpStream> {
     let socket = Socket::new(Domain::for_address(remote), Type::STREAM.nonblocking(), None)?;
     if local_socket::is_descriptor_reserved((&socket).into(), usize::MAX) {
         return Err(io::Error::other("the last descriptors are kept for links"));
@@ -51,9 +59,23 @@ fn start_connect(mirror: SocketAddr, remote: SocketAddr) -> io::Result<TcpStream
     let _ = platform::disable_kernel_pacing((&socket).into());
     // Applications use one port for connections to different destinations.
     socket.set_reuse_address(true)?;
-    socket.bind(&mirror.into())?;
+    bind(&socket)?;
     match socket.connect(&remote.into()) {
         Err(error) if !local_socket::is_connect_pending(&error) => Err(error),
         _ => TcpStream::from_std(socket.into()),
     }
+}
+
+/// Leaves `connect` only the port of `address`, if that is ephemeral. It needs Linux 6.3.
+fn restrict_source(socket: &Socket, address: SocketAddr) -> io::Result<()> {
+    const IP_LOCAL_PORT_RANGE: i32 = 51;
+    let range = u32::from(address.port()) << 16 | u32::from(address.port());
+    for (option, value) in [(libc::IP_BIND_ADDRESS_NO_PORT, 1), (IP_LOCAL_PORT_RANGE, range)] {
+        // SAFETY: both options read a value of 4 bytes.
+        if unsafe { libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_IP, option, (&raw const value).cast(), 4) } != 0
+        {
+            return Err(io::Error::last_os_error());
+        }
+    }
+    socket.bind(&SocketAddr::new(address.ip(), 0).into())
 }

@@ -17,6 +17,7 @@ use tokio::{io::AsyncWrite, net::UnixStream, sync::watch, task::JoinSet, time::s
 use weir_directory::{Destination, StateDirectory};
 use weir_endpoint::{BackgroundRuntime, FlowEvent};
 use weir_local::{DeviceGateway, FlowKey, FlowTable, Owner};
+use weir_transport::socket_table::SocketTable;
 
 use crate::{
     Pool,
@@ -145,6 +146,7 @@ impl Session {
     /// Returns only if the device fails.
     async fn serve_packets(self: &Arc<Self>, tasks: &mut JoinSet<()>) -> io::Error {
         let (mut flows, mut buffer) = (self.gateway.create_flow_table(), vec![0; MAX_PACKET_SIZE + MARK_SIZE]);
+        let mut sockets = SocketTable::open();
         let unmarked_sender = self.network.borrow().has_sender_filter.then_some(Owner::Trusted);
         loop {
             let size = tokio::select! {
@@ -162,6 +164,13 @@ impl Session {
                     tasks.spawn(serve_attempt(self.clone(), attempt));
                 }
                 Some(Event::Datagram(key, data)) => self.send_datagram(&mut flows, key, unmarked_sender, data),
+                // Plain TCP leaves that state to the server. Here it would keep a port from every program for a minute.
+                Some(Event::Fin { mirror, remote, reset }) => {
+                    let is_closed = sockets.as_mut().is_ok_and(|it| it.is_closed(mirror, remote).unwrap_or(false));
+                    if is_closed {
+                        self.device.send_packet(&reset);
+                    }
+                }
                 Some(Event::Dropped(cause)) => match Packet::parse(&buffer[..size + MARK_SIZE]) {
                     Some(Packet { source: local, destination: remote, payload: Payload::Udp, .. }) => {
                         self.metrics.record_drop("other_user");

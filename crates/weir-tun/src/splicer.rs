@@ -32,6 +32,12 @@ pub enum Event<'a> {
     /// The caller connects the mirror socket, and then accepts, refuses or forgets the attempt.
     Connect(Attempt),
     Datagram(FlowKey, &'a [u8]),
+    /// The application's FIN has been passed on. `reset` ends the TIME-WAIT of `mirror`, and must be sent in no other state.
+    Fin {
+        mirror: SocketAddr,
+        remote: SocketAddr,
+        reset: Vec<u8>,
+    },
     /// With the cause, for a metric.
     Dropped(&'static str),
 }
@@ -86,6 +92,13 @@ impl<F: FnMut(&[u8])> Splicer<F> {
         }
         packet.reflect_segment(bytes, peer);
         match self.handshakes.get_mut(&key) {
+            None if is_application && header.fin => {
+                (self.send_packet)(bytes);
+                let sequence_number = header.sequence_number.wrapping_add(packet.data_size as u32 + 1);
+                let reset =
+                    build_segment(remote, peer, TcpHeader { rst: true, sequence_number, ..TcpHeader::default() });
+                return Some(Event::Fin { mirror: peer, remote, reset });
+            }
             None => (self.send_packet)(bytes),
             // The client writes only once the service has accepted.
             Some(Handshake { mirror_syn: Some(_), .. }) if !is_application && (packet.data_size > 0 || header.fin) => {

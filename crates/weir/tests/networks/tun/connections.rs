@@ -72,7 +72,7 @@ fn handshake_completes_only_once_the_service_has_accepted() {
     });
 }
 
-/// The service closes first, so that the client's own socket of each connection stays in TIME-WAIT.
+/// The service closes first, so that the client's own socket of each connection enters TIME-WAIT.
 #[test]
 fn source_port_may_be_privileged_and_reused_at_once() {
     require_lab!();
@@ -94,6 +94,25 @@ fn source_port_may_be_privileged_and_reused_at_once() {
         let stream = client.host.run(|| wait_for_value("the port is free", connect));
         assert_eq!(io::read_to_string(stream).unwrap(), "reply");
     }
+}
+
+#[test]
+fn connections_use_no_more_ephemeral_ports_than_plain_tcp() {
+    require_lab!();
+    let (deployment, client) = start_site();
+    let (_helper, site) = (start_helper(&client), &deployment.connector.host);
+    let [listener, other_listener] = [80, 81].map(|port| listen_on_all_addresses(site, port));
+    client.host.run(|| fs::write("/proc/sys/net/ipv4/ip_local_port_range", "20000 20099").unwrap());
+    // The side that closes first keeps its port, which here is the service's.
+    for _ in 0..300 {
+        let (application, service) = open_connection(&client, "10.20.0.1", &listener);
+        drop(service);
+        assert_eq!(io::read_to_string(application).unwrap(), "");
+    }
+    // Each destination has the whole range.
+    let destinations = [("10.20.0.2", &listener), ("10.20.0.2", &other_listener), ("fd20::1", &listener)];
+    let open_connections = |(host, listener)| [(); 60].map(|()| open_connection(&client, host, listener));
+    let _connections = destinations.map(open_connections);
 }
 
 #[test]
