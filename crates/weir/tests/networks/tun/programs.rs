@@ -3,6 +3,7 @@
 use super::*;
 use crate::programs::{ENTRY_RELAY, LAST_RELAY, MIDDLE_RELAY, Scenario};
 
+const MEDIAMTX_PATH: &str = "/var/cache/weir-test-mediamtx/bin/mediamtx";
 const SITE_SERVICES: &str = "
     [[service]]
     name = 'servers'
@@ -100,17 +101,23 @@ fn check_kerberos_and_smb(has_resolved: bool) {
     );
     let _samba = start_domain_controller(&site.host, "127.0.0.1", &script);
 
-    fs::write(client.directory().join("password"), DOMAIN_PASSWORD).unwrap();
+    let copy = client.directory().join("copy");
     fs::write(client.directory().join("krb5.conf"), "[libdefaults]\ndefault_realm = CORP.EXAMPLE\n").unwrap();
     let create_command = |scenario: &Scenario, line: &str| {
         let mut command = scenario.create_command("sh", "-c");
         command.arg(line).env("KRB5_CONFIG", "krb5.conf").env("KRB5CCNAME", "FILE:tickets");
         command
     };
-    read_output(&mut create_command(&scenario, "kinit administrator@CORP.EXAMPLE < password"));
+    let mut kinit = create_command(&scenario, "exec kinit administrator@CORP.EXAMPLE");
+    let mut kinit = Process::spawn(kinit.stdin(Stdio::piped()).stdout(Stdio::piped()));
+    // It asks for the password after its first exchange with the KDC.
+    io::Read::read_exact(kinit.0.stdout.as_mut().unwrap(), &mut [0; 8]).unwrap();
+    scenario.kill_relay(ENTRY_RELAY);
+    io::Write::write_all(kinit.0.stdin.as_mut().unwrap(), format!("{DOMAIN_PASSWORD}\n").as_bytes()).unwrap();
+    assert!(kinit.wait_for_exit().success());
     let line = "exec smbclient //dc.corp.example/root -s /dev/null --use-kerberos=required --use-krb5-ccache=tickets \
                 --realm CORP.EXAMPLE -N -c 'get link/payload copy'";
-    let (mut smbclient, copy) = (create_command(&scenario, line), client.directory().join("copy"));
+    let mut smbclient = create_command(&scenario, line);
     scenario.assert_copy(LAST_RELAY, &mut smbclient, &copy);
     assert!(read_output(&mut create_command(&scenario, "klist")).contains("cifs/files.corp.example"));
 }
@@ -122,7 +129,6 @@ fn curl_scp_and_chromium_through_systemd_resolved() {
 }
 
 #[test]
-#[ignore = "it differs from the test above only in the resolver"]
 fn curl_scp_and_chromium_through_resolv_conf() {
     require_lab!();
     check_web_and_ssh(false);
@@ -135,7 +141,6 @@ fn psql_and_passive_ftp_through_resolv_conf() {
 }
 
 #[test]
-#[ignore = "it differs from the test above only in the resolver"]
 fn psql_and_passive_ftp_through_systemd_resolved() {
     require_lab!();
     check_database_and_ftp(true);
@@ -148,7 +153,6 @@ fn kinit_and_smbclient_through_systemd_resolved() {
 }
 
 #[test]
-#[ignore = "it differs from the test above only in the resolver"]
 fn kinit_and_smbclient_through_resolv_conf() {
     require_lab!();
     check_kerberos_and_smb(false);
@@ -191,7 +195,7 @@ fn iperf3_and_mosh_carry_udp() {
 #[test]
 fn chromium_plays_webrtc_video_from_the_site() {
     require_lab!();
-    let (scenario, _processes) = start_scenario(false);
+    let (mut scenario, _processes) = start_scenario(false);
     let page = "<html><canvas></canvas><script type=module>
         const peer = new RTCPeerConnection(), pause = () => new Promise(resolve => setTimeout(resolve, 100));
         const send = async name => {
@@ -211,7 +215,11 @@ fn chromium_plays_webrtc_video_from_the_site() {
           await send('offer'); await receive('answer');
         } else {
           await receive('offer'); await send('answer');
-          while (![...(await peer.getStats()).values()].some(it => it.framesDecoded > 50)) await pause();
+          const countFrames = async () => Math.max(...[...(await peer.getStats()).values()].map(it => it.framesDecoded ?? 0));
+          while (await countFrames() < 10) await pause();
+          await fetch('playing', {method: 'PUT', body: 'yes'});
+          while (!await fetch('killed').catch(pause));
+          for (const start = await countFrames(); await countFrames() < start + 50;) await pause();
           await fetch('played', {method: 'PUT', body: 'yes'});
         }
       </script></html>";
@@ -221,29 +229,38 @@ fn chromium_plays_webrtc_video_from_the_site() {
     let _camera = Process::spawn(camera.arg("--disable-features=WebRtcHideLocalIpsWithMdns"));
     let _viewer =
         Process::spawn(&mut create_plain_chromium_command(&scenario.client, "http://www.corp.example/index.html"));
-    wait_until("the laptop has decoded 50 frames", || scenario.deployment.directory().join("played").exists());
+    wait_until("the video plays", || scenario.deployment.directory().join("playing").exists());
+    scenario.kill_relay(MIDDLE_RELAY);
+    fs::write(scenario.deployment.directory().join("killed"), "").unwrap();
+    wait_until("the laptop has decoded 50 further frames", || scenario.deployment.directory().join("played").exists());
 }
 
 /// The server sends to the port that the player has named, which the connector's socket has too.
 #[test]
-#[ignore = "Debian has no mediamtx; set WEIR_MEDIAMTX to its path"]
 fn ffmpeg_plays_rtsp_over_udp_with_default_options() {
     require_lab!();
-    let (scenario, _processes) = start_scenario(false);
+    if !Path::new(MEDIAMTX_PATH).exists() {
+        return eprintln!("skipped: scripts/install-test-tools needs micromamba to install {MEDIAMTX_PATH}");
+    }
+    let (mut scenario, _processes) = start_scenario(false);
     let site = &scenario.deployment.connector;
     fs::write(site.directory().join("mediamtx.yml"), "paths:\n  live:\n").unwrap();
-    let mut server = site.create_host_command(&std::env::var("WEIR_MEDIAMTX").unwrap());
+    let mut server = site.create_host_command(MEDIAMTX_PATH);
     let log_path = site.directory().join("mediamtx.log");
     let _server = start_server(&site.host, server.stdout(fs::File::create(&log_path).unwrap()), 8554);
     let camera =
         "-v error -re -f lavfi -i testsrc2=320x240 -c:v mpeg4 -f rtsp -rtsp_transport tcp rtsp://127.0.0.1:8554/live";
     let _camera = Process::spawn(site.create_host_command("ffmpeg").args(camera.split(' ')));
     wait_until("the camera publishes", || fs::read_to_string(&log_path).unwrap().contains("is publishing"));
-    let player = "-v error -i rtsp://www.corp.example:8554/live -frames:v 50 -f framehash -";
-    assert_eq!(
-        read_output(&mut scenario.create_command("ffmpeg", player)).lines().filter(|it| it.starts_with("0,")).count(),
-        50
-    );
+    let player = "-v fatal -i rtsp://www.corp.example:8554/live -frames:v 200 -flush_packets 1 -f framehash frames";
+    let (mut player, frames_path) =
+        (Process::spawn(&mut scenario.create_command("ffmpeg", player)), scenario.client.directory().join("frames"));
+    let count_frames = || fs::read_to_string(&frames_path).unwrap_or_default().matches("\n0,").count();
+    wait_until("the video plays", || count_frames() > 0);
+    assert!(count_frames() < 200, "the video has ended before the kill");
+    scenario.kill_relay(LAST_RELAY);
+    assert!(player.wait_for_exit().success());
+    assert_eq!(count_frames(), 200);
     let log = fs::read_to_string(log_path).unwrap();
     assert!(log.contains("'live', with UDP") && !log.contains("reading from path 'live', with TCP"), "{log}");
 }
