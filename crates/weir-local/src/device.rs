@@ -8,6 +8,7 @@ use weir_endpoint::{AttachError, Attached, Client};
 
 use crate::{
     browser::ProxiedNames,
+    control::TunStatus,
     flows::FlowTable,
     gateway::{Gateway, Tunnel},
     target::Target,
@@ -23,6 +24,11 @@ pub struct DeviceGateway {
 impl DeviceGateway {
     pub fn client(&self) -> &Client {
         &self.gateway.client
+    }
+
+    /// Returns the previous status.
+    pub fn replace_status(&self, status: TunStatus) -> Option<TunStatus> {
+        self.gateway.tun_status.lock().replace(status)
     }
 
     pub fn allows_other_users(&self) -> bool {

@@ -1,13 +1,15 @@
 //! Hands an application's socket to the client. Every interface ends here.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
+use parking_lot::Mutex;
 use tokio::net::TcpStream;
 use weir_directory::{Destination, Name};
 use weir_endpoint::{AttachError, AttachRequest, Attached, Client, InputFilter, Reason, Verdict};
 
 use crate::{
     browser::{HeadScanner, HostPolicy, ProxiedNames},
+    control::TunStatus,
     diagnosis::{Diagnosis, Observation, explain_lookup_error},
     socket::close_with_reply,
     target::Target,
@@ -20,6 +22,7 @@ pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 pub struct Gateway {
     pub client: Client,
     pub policy: HostPolicy,
+    pub tun_status: Arc<Mutex<Option<TunStatus>>>,
 }
 
 pub struct Tunnel {
@@ -31,6 +34,14 @@ pub struct Tunnel {
 }
 
 impl Gateway {
+    pub fn new(client: Client, policy: HostPolicy) -> Self {
+        Self { client, policy, tun_status: Arc::default() }
+    }
+
+    pub fn get_tun_status(&self) -> Option<TunStatus> {
+        self.tun_status.lock().clone()
+    }
+
     /// The service may still turn out not to exist.
     pub async fn resolve_service(&self, destination: &Destination) -> Result<Name, Diagnosis> {
         match self.client.resolve_service(destination).await {

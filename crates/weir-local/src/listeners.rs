@@ -101,7 +101,7 @@ impl Listeners {
     /// Serves until the result is dropped, which closes the ports and withdraws the control file.
     pub fn serve(self, client: Client) -> Interfaces {
         let Self { listeners, forwards, addresses, config, users } = self;
-        let gateway = Gateway { client, policy: HostPolicy::new(&config.allowed_hosts) };
+        let gateway = Gateway::new(client, HostPolicy::new(&config.allowed_hosts));
         let forwards = Arc::new(Forwards::new(gateway.clone(), users.clone(), config, forwards));
         let (mut tasks, mut publications) = (JoinSet::new(), Vec::new());
         for (interface, listener) in listeners {

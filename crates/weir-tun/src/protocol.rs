@@ -54,6 +54,8 @@ pub struct NetworkState {
     pub routes: BTreeSet<(IpNet, Option<IpAddr>)>,
     /// The routes and the resolver follow a `Capture`.
     pub is_configured: bool,
+    /// Why they do not.
+    pub error: Option<String>,
 }
 
 fn get_socket_address() -> net::SocketAddr {

@@ -13,10 +13,16 @@ use std::{
 use futures_util::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
-use tokio::{io::AsyncWrite, net::UnixStream, sync::watch, task::JoinSet, time::sleep};
+use tokio::{
+    io::AsyncWrite,
+    net::UnixStream,
+    sync::watch,
+    task::JoinSet,
+    time::{sleep, timeout},
+};
 use weir_directory::{Destination, StateDirectory};
 use weir_endpoint::{BackgroundRuntime, FlowEvent};
-use weir_local::{DeviceGateway, FlowKey, FlowTable, Owner};
+use weir_local::{DeviceGateway, FlowKey, FlowTable, Owner, control::TunStatus};
 use weir_transport::socket_table::SocketTable;
 
 use crate::{
@@ -51,6 +57,7 @@ pub struct Tun {
 impl Tun {
     pub fn start(gateway: DeviceGateway, state_directory: StateDirectory) -> io::Result<Self> {
         let (runtime, metrics) = (BackgroundRuntime::start("tun")?, Metrics::default());
+        report_status(&gateway, TunStatus::NoHelper);
         runtime.handle().spawn(follow_helper(gateway, state_directory, metrics.clone()));
         Ok(Self { metrics, _runtime: runtime })
     }
@@ -61,20 +68,26 @@ impl Tun {
 }
 
 async fn follow_helper(gateway: DeviceGateway, state_directory: StateDirectory, metrics: Metrics) {
-    let mut previous_error = None;
     loop {
         let result = match protocol::connect_to_helper().await {
-            Ok(socket) => run_session(socket, &gateway, &state_directory, &metrics).await,
-            Err(error) if error.kind() == io::ErrorKind::ConnectionRefused => Ok(()),
+            Ok(socket) => run_session(socket, &gateway, &state_directory, &metrics).await.map(|()| TunStatus::Waiting),
+            Err(error) if error.kind() == io::ErrorKind::ConnectionRefused => Ok(TunStatus::NoHelper),
             Err(error) => Err(error),
         };
         if metrics.is_active.set(0) == 1 {
             tracing::info!(event = "tun_stopped");
         }
-        let error = result.err().map(|error| error.to_string());
-        error.iter().filter(|_| error != previous_error).for_each(|error| tracing::warn!(event = "tun_failed", error));
-        previous_error = error;
+        report_status(&gateway, result.unwrap_or_else(|error| TunStatus::Failed { error: error.to_string() }));
         sleep(RETRY_INTERVAL).await;
+    }
+}
+
+/// Logs a failure once, however often it repeats.
+fn report_status(gateway: &DeviceGateway, status: TunStatus) {
+    if gateway.replace_status(status.clone()).as_ref() != Some(&status)
+        && let TunStatus::Failed { error } = status
+    {
+        tracing::warn!(event = "tun_failed", error);
     }
 }
 
@@ -97,6 +110,9 @@ async fn run_session(
     state_directory: &StateDirectory,
     metrics: &Metrics,
 ) -> io::Result<()> {
+    if timeout(RETRY_INTERVAL, socket.readable()).await.is_err() {
+        report_status(gateway, TunStatus::Waiting);
+    }
     let (device, dns_sockets) = protocol::receive_descriptors(&mut socket).await?;
     let (reader, mut writer) = socket.split();
     let mut states = pin!(protocol::receive_messages::<NetworkState>(reader));
@@ -123,6 +139,14 @@ async fn run_session(
         if state.is_configured && metrics.is_active.set(1) == 0 {
             tracing::info!(event = "tun_started", pool = %state.pool);
         }
+        report_status(
+            gateway,
+            match state.error.clone() {
+                Some(error) => TunStatus::Failed { error },
+                None if state.is_configured => TunStatus::Active { pool: state.pool.to_string() },
+                None => TunStatus::Waiting,
+            },
+        );
         session.network.send_replace(state);
         Ok(())
     });

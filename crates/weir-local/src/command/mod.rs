@@ -228,10 +228,8 @@ impl CommandRun {
         let client =
             Client::start(options).await.map_err(|error| ControlError::Failed(Diagnosis::from_start_error(&error)))?;
         let (listener, address) = bind_address((Ipv4Addr::LOCALHOST, 0).into()).map_err(CommandError::Listen)?;
-        let (file, gateway) = (
-            ControlFile::generate(address),
-            Gateway { client: client.clone(), policy: HostPolicy::new(allowed_hosts) },
-        );
+        let (file, gateway) =
+            (ControlFile::generate(address), Gateway::new(client.clone(), HostPolicy::new(allowed_hosts)));
         let addresses = ListenAddresses { forwards: forwards.clone(), ..ListenAddresses::default() };
         tokio::spawn(Arc::new(ControlServer::new(gateway, &file, addresses, None)).serve(listener));
         self.embedded_client = Some(client);

@@ -5,7 +5,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use weir_directory::diagnosis::PathDiagnosis;
 use weir_endpoint::Measurement;
 
-use crate::control::{Diagnosis, PathStatus, Ping, Status, StreamStatus};
+use crate::control::{Diagnosis, PathStatus, Ping, Status, StreamStatus, TunStatus};
 
 /// A longer table would push the connection's state off the screen.
 const MAX_ROW_COUNT: usize = 10;
@@ -63,7 +63,7 @@ pub fn format_status(status: &Status, lists_all: bool) -> String {
         format!("{interrupted_count} of {stream_count} streams interrupted; the first lease ends in {lease}\n")
     });
     let sections = [
-        Some(summary + &interruptions.unwrap_or_default()),
+        Some(summary + &format_tun(status.tun.as_ref()) + &interruptions.unwrap_or_default()),
         format_table(["LISTENER", "ADDRESS"], proxies.chain(forwards)),
         format_table(["RELAY", "STATE", "RTT"], relays),
         summarize(status.sites.len(), "sessions").or_else(|| format_table(["SITE", "STATE", "PATH"], paths)),
@@ -85,6 +85,18 @@ pub fn format_ping(ping: &Ping) -> String {
     format_table(["HOP", "NAME", "RTT"], rows).unwrap_or_default()
 }
 
+fn format_tun(status: Option<&TunStatus>) -> String {
+    match status {
+        None => String::new(),
+        Some(TunStatus::NoHelper) => {
+            "TUN device: off; after `sudo weir tun install`, programs need no settings\n".into()
+        }
+        Some(TunStatus::Waiting) => "TUN device: waiting for its helper, which serves one client at a time\n".into(),
+        Some(TunStatus::Active { pool }) => format!("TUN device: active, with names in {pool}\n"),
+        Some(TunStatus::Failed { error }) => format!("TUN device: failed: {}\n", error.replace(char::is_control, " ")),
+    }
+}
+
 fn format_stream_state(stream: &StreamStatus) -> String {
     match stream.reason.as_ref().zip(stream.lease_remaining_ms) {
         Some((reason, lease_ms)) => format!("interrupted ({reason}, held for {})", format_seconds(lease_ms)),
@@ -94,10 +106,11 @@ fn format_stream_state(stream: &StreamStatus) -> String {
 }
 
 /// Of the inconclusive measurements it shows one, if it is the first.
-pub fn format_diagnosis(Diagnosis { message, measurements, .. }: &Diagnosis) -> String {
+pub fn format_diagnosis(Diagnosis { message, measurements, tun, .. }: &Diagnosis) -> String {
     let shown = measurements.iter().enumerate().filter(|(index, it)| *index == 0 || it.diagnosis.is_conclusive());
     let separator = if measurements.is_empty() { "" } else { "\n" };
-    format!("{message}\n{separator}{}", format_measurements(shown.map(|(_, measurement)| measurement)))
+    let tun = format_tun(tun.as_deref());
+    format!("{message}\n{tun}{separator}{}", format_measurements(shown.map(|(_, measurement)| measurement)))
 }
 
 fn format_measurements<'a>(measurements: impl Iterator<Item = &'a Measurement>) -> String {

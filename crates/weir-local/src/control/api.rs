@@ -61,6 +61,9 @@ pub struct Status {
     pub directory_version: u64,
     pub dial_mode: Option<Mode>,
     pub listeners: ListenAddresses,
+    /// `None` unless a client on Linux runs with `client.tun`.
+    #[serde(default)]
+    pub tun: Option<TunStatus>,
     pub relays: Vec<RelayStatus>,
     pub sites: Vec<SiteStatus>,
     pub streams: Vec<StreamStatus>,
@@ -69,6 +72,20 @@ pub struct Status {
     pub measurements: Vec<Measurement>,
     /// Those that the policy allows.
     pub services: Vec<ServiceStatus>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "state", rename_all = "snake_case")]
+pub enum TunStatus {
+    NoHelper,
+    /// The helper serves another client, or has not set the routes yet.
+    Waiting,
+    Active {
+        pool: String,
+    },
+    Failed {
+        error: String,
+    },
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -137,7 +154,12 @@ pub struct Hop {
 }
 
 impl Status {
-    pub(super) fn new(client: &Client, observation: Observation, listeners: ListenAddresses) -> Self {
+    pub(super) fn new(
+        client: &Client,
+        observation: Observation,
+        listeners: ListenAddresses,
+        tun: Option<TunStatus>,
+    ) -> Self {
         let problem = observation.diagnose_connection(client);
         let ClientStatus { snapshot, credential, directory_version, streams, dial_mode, measurements, .. } =
             observation.status;
@@ -181,6 +203,7 @@ impl Status {
             directory_version,
             dial_mode,
             listeners,
+            tun,
             relays: relays.collect(),
             sites: sites.collect(),
             streams: streams.collect(),

@@ -6,7 +6,7 @@ mod file;
 mod server;
 
 pub use self::{
-    api::{Hop, PathStatus, Ping, RelayStatus, ServiceStatus, SiteStatus, Status, StreamStatus},
+    api::{Hop, PathStatus, Ping, RelayStatus, ServiceStatus, SiteStatus, Status, StreamStatus, TunStatus},
     client::{ControlClient, ControlError},
 };
 pub(crate) use self::{

@@ -160,8 +160,11 @@ impl ControlServer {
         let (gateway, client, forwards) = (&self.gateway, &self.gateway.client, &self.forwards);
         Ok(match (method, path, destination) {
             (&Method::GET, STATUS_PATH, _) => {
-                let addresses = self.list_addresses().await;
-                create_json_response(StatusCode::OK, &Status::new(client, Observation::take(client).await, addresses))
+                let (addresses, observation) = (self.list_addresses().await, Observation::take(client).await);
+                create_json_response(
+                    StatusCode::OK,
+                    &Status::new(client, observation, addresses, gateway.get_tun_status()),
+                )
             }
             (&Method::GET, PING_PATH, Some(destination)) => {
                 let service = gateway.resolve_current_service(&destination).await?;
@@ -175,7 +178,11 @@ impl ControlServer {
                     OptionFuture::from(destination.as_ref().map(|it| gateway.resolve_current_service(it))).await;
                 let forwards: Vec<_> = self.list_addresses().await.forwards.into_keys().collect();
                 let target = service.transpose()?.zip(destination);
-                create_json_response(StatusCode::OK, &diagnose_client(client, target, &forwards).await)
+                let diagnosis = diagnose_client(client, target, &forwards).await;
+                create_json_response(
+                    StatusCode::OK,
+                    &Diagnosis { tun: gateway.get_tun_status().map(Box::new), ..diagnosis },
+                )
             }
             (&Method::PUT, FORWARD_PATH, Some(destination)) if let Some(forwards) = forwards => {
                 let Some(Ok(address)) = uri.query().map(str::parse) else {

@@ -9,6 +9,8 @@ use weir_transport::{
     DialError, FIRST_LOGIN_RETRY_DELAY, HandshakeError, Interception, LOGIN_RETRY_INTERVAL, PROXY_LOGIN_FILE,
 };
 
+use crate::control::TunStatus;
+
 const OK_CODE: &str = "ok";
 const PORT_BLOCKED_CODE: &str = "port_blocked";
 const PROXY_UNREACHABLE_CODE: &str = "proxy_unreachable";
@@ -28,6 +30,9 @@ pub struct Diagnosis {
     /// From `weir doctor`, if it has found no problem.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub measurements: Vec<Measurement>,
+    /// From `weir doctor`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tun: Option<Box<TunStatus>>,
 }
 
 impl Diagnosis {
@@ -43,6 +48,7 @@ impl Diagnosis {
             confirmed_offset: None,
             received_offset: None,
             measurements: Vec::new(),
+            tun: None,
         }
     }
 

@@ -127,7 +127,7 @@ impl ProxyConnection<'_> {
             (true, _) => refuse(StatusCode::BAD_REQUEST, "A CONNECT request must not have a body."),
             (false, Some("http" | "ws")) => {
                 request.rewrite_headers();
-                let (Gateway { client, policy }, mut provenance) = (self.gateway, Provenance::default());
+                let (Gateway { client, policy, .. }, mut provenance) = (self.gateway, Provenance::default());
                 request.headers.0.iter().for_each(|(name, value)| provenance.record_header(name, value));
                 request.options.needs_origin = provenance.is_checked(policy);
                 match provenance.check_request(policy, &target.service, Some(&ProxiedNames::new(client))) {

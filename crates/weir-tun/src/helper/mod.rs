@@ -197,6 +197,7 @@ async fn follow_client(mut socket: UnixStream, router: &Router, pool: Pool, has_
             resolvers: resolver.servers,
             routes: table.other_routes.clone(),
             is_configured,
+            error: previous_error.clone(),
         };
         if sent_state.replace(state.clone()).as_ref() != Some(&state) {
             protocol::send_message(&mut writer, &state).await?;

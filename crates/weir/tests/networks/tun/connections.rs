@@ -208,6 +208,29 @@ fn routes_follow_the_policy_and_spare_the_local_network() {
 }
 
 #[test]
+fn status_and_doctor_show_the_state_of_the_device() {
+    require_lab!();
+    let (_deployment, client) = start_site();
+    let wait_for_line = |expected: &str| {
+        for command in ["status", "doctor"] {
+            wait_until(&format!("`weir {command}` shows {expected}"), || {
+                String::from_utf8(client.create_command(&[command]).output().unwrap().stdout)
+                    .unwrap()
+                    .contains(expected)
+            });
+        }
+    };
+    wait_for_line("\nTUN device: off; after `sudo weir tun install`");
+    let helper = start_helper(&client);
+    wait_for_line("\nTUN device: active, with names in 198.19.0.0/16\n");
+    assert_eq!(client.read_json(&["status"])["tun"]["state"], "active");
+    drop(helper);
+    wait_for_line("\nTUN device: off");
+    let _helper = Process::spawn(client.create_command(&["tun", "serve", "--user", "0"]).env("PATH", "/nonexistent"));
+    wait_for_line("\nTUN device: failed: the helper has refused this client: `ip` failed");
+}
+
+#[test]
 fn install_starts_a_protected_copy_and_uninstall_removes_it() {
     require_lab!();
     let (_deployment, client) = start_site();
