@@ -8,12 +8,20 @@ use weir_endpoint::Client;
 
 use crate::{Pool, names::CapturedNames, protocol::Capture};
 
-/// Returns the hosts that the client itself dials: the relays, the controllers and the proxy.
+/// Returns the hosts that the client itself dials: the relays, the controllers and the proxies.
 pub fn list_infrastructure_hosts(client: &Client, enrolled_controllers: &[String]) -> BTreeSet<String> {
-    let (directory, proxy) = (client.get_directory(), client.dialer().get_proxy().map(|(it, _)| it.to_string()));
+    let directory = client.get_directory();
     let relays = directory.contents().relays.iter().flat_map(|(_, relay)| &relay.addresses);
-    let addresses = relays.chain(&directory.head().controllers).chain(enrolled_controllers).chain(&proxy);
-    addresses.filter_map(|address| Some(normalize_host(address.rsplit_once(':')?.0))).collect()
+    let addresses = relays.chain(&directory.head().controllers).chain(enrolled_controllers);
+    addresses
+        .filter_map(|address| Some(normalize_host(address.rsplit_once(':')?.0)))
+        .chain(list_proxy_hosts(client))
+        .collect()
+}
+
+/// A PAC file can name another one at any dial.
+pub fn list_proxy_hosts(client: &Client) -> impl Iterator<Item = String> {
+    client.dialer().list_proxy_hosts().into_iter().map(|address| normalize_host(&address.host.to_string()))
 }
 
 /// Adds the addresses of `hosts`. Earlier ones stay, because a link may still use them. Returns whether every lookup has

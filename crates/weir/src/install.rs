@@ -14,7 +14,8 @@ const SYSTEMD_UNIT: &str = "weir-client.service";
 const LAUNCHD_LABEL: &str = "weir.client";
 const WINDOWS_RUN_KEY: &str = r"HKCU\Software\Microsoft\Windows\CurrentVersion\Run";
 /// With the proxy's, these decide how a client runs. A service manager does not have the shell's.
-const OTHER_VARIABLES: [&str; 4] = ["NO_PROXY", "no_proxy", "XDG_CONFIG_HOME", "XDG_STATE_HOME"];
+const OTHER_VARIABLES: [&str; 6] =
+    ["NO_PROXY", "no_proxy", "auto_proxy", "AUTO_PROXY", "XDG_CONFIG_HOME", "XDG_STATE_HOME"];
 const START_TIMEOUT: Duration = Duration::from_secs(15);
 const START_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// A client that cannot bind its ports exits within this time.

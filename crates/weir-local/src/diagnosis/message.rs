@@ -260,6 +260,10 @@ impl Diagnosis {
                     "The proxy {proxy} is unreachable ({reason}); correct or remove HTTPS_PROXY or the proxy setting."
                 ),
             ),
+            DialError::PacFile { url, reason } => (
+                PROXY_UNREACHABLE_CODE,
+                format!("The PAC file {url} is unusable ({reason}); correct it, or set HTTPS_PROXY to the proxy."),
+            ),
             DialError::TimedOut { .. } | DialError::Refused { .. } | DialError::Handshake { .. } => (
                 PORT_BLOCKED_CODE,
                 format!(

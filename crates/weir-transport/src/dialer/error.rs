@@ -22,6 +22,8 @@ pub enum DialError {
     Refused { address: String },
     #[error("cannot reach the proxy {proxy}: {reason}")]
     ProxyUnreachable { proxy: String, reason: String },
+    #[error("cannot use the PAC file {url}: {reason}")]
+    PacFile { url: String, reason: String },
     /// `schemes` are those of the 407 response. `has_credentials` tells rejected credentials from missing ones.
     #[error("the proxy {proxy} requires authentication ({}) and {}", schemes.join(", "),
         if *has_credentials { "rejected the credentials" } else { "no credentials are configured" })]
@@ -105,7 +107,7 @@ impl DialError {
             Self::Dns { .. } => 3,
             Self::TimedOut { .. } => 4,
             Self::Refused { .. } => 5,
-            Self::ProxyUnreachable { .. } => 6,
+            Self::ProxyUnreachable { .. } | Self::PacFile { .. } => 6,
             Self::Handshake { error: HandshakeError::Rejected(_) | HandshakeError::Busy { .. }, .. } => 15,
             Self::Handshake { .. } => 7,
             Self::ProxyRefused { .. } => 8,

@@ -6,6 +6,7 @@ mod kerberos;
 mod login;
 mod nat64;
 pub mod ntlm;
+mod pac;
 mod path_check;
 mod portal;
 mod proxy;
@@ -23,7 +24,10 @@ use std::{
 };
 
 use socket2::SockRef;
-use tokio::{net::TcpSocket, time::Instant};
+use tokio::{
+    net::TcpSocket,
+    time::{Instant, timeout},
+};
 use weir_directory::StateDirectory;
 
 pub use self::{
@@ -36,6 +40,7 @@ pub use self::{
     route::Route,
 };
 use self::{
+    pac::PacFile,
     proxy::Proxy,
     race::{Attempt, Race, Timing},
     route::Workarounds,
@@ -50,6 +55,8 @@ const WEBSOCKET_RECHECK_INTERVAL: Duration = Duration::from_secs(600);
 #[derive(Clone)]
 pub struct Dialer {
     proxy: Option<Arc<Proxy>>,
+    pac_file: Option<Arc<PacFile>>,
+    proxy_exceptions: Arc<[ProxyException]>,
     ignored_proxy_variable: Option<&'static str>,
     setting: ModeSetting,
     congestion_control: Option<Arc<str>>,
@@ -81,8 +88,11 @@ impl Dialer {
     /// Builds a dialer from `config` alone.
     pub fn new(config: &DialerConfig) -> Result<Self, ConfigError> {
         let url = config.proxy.as_deref().filter(|url| !url.is_empty());
-        let proxy = url.map(|url| Proxy::parse(url, &config.no_proxy)).transpose()?;
-        if config.mode == ModeSetting::Proxy && proxy.is_none() {
+        let proxy = url.map(Proxy::parse).transpose()?;
+        let (resolver, pac_url) =
+            (Resolver::new(Answer::query_system), config.pac_url.as_deref().filter(|it| !it.is_empty()));
+        let pac_file = pac_url.map(|url| PacFile::new(url, resolver.clone())).transpose()?;
+        if config.mode == ModeSetting::Proxy && proxy.is_none() && pac_file.is_none() {
             return Err(ConfigError::MissingProxy);
         }
         if let Some(name) = &config.congestion_control {
@@ -92,11 +102,13 @@ impl Dialer {
         }
         Ok(Self {
             proxy: proxy.map(Arc::new),
+            pac_file,
+            proxy_exceptions: config.no_proxy.iter().filter_map(|entry| ProxyException::parse(entry.trim())).collect(),
             ignored_proxy_variable: None,
             setting: config.mode,
             congestion_control: config.congestion_control.as_deref().map(Arc::from),
             step_timeout: DEFAULT_STEP_TIMEOUT,
-            resolver: Resolver::new(Answer::query_system),
+            resolver,
             history: Arc::default(),
             workaround_version: Arc::default(),
         })
@@ -124,7 +136,46 @@ impl Dialer {
 
     /// Returns the proxy and the hosts that bypass it.
     pub fn get_proxy(&self) -> Option<(&Address, &[ProxyException])> {
-        self.proxy.as_ref().map(|proxy| (&proxy.address, proxy.exceptions.as_slice()))
+        self.proxy.as_ref().map(|proxy| (&proxy.address, &*self.proxy_exceptions))
+    }
+
+    /// Returns the proxies and the servers of PAC files that dials depend on.
+    pub fn list_proxy_hosts(&self) -> Vec<Address> {
+        let hosts = self.pac_file.iter().flat_map(|file| file.list_hosts());
+        hosts.chain(self.proxy.as_ref().map(|proxy| proxy.address.clone())).collect()
+    }
+
+    fn may_use_proxy(&self, target: &Address) -> bool {
+        (self.proxy.is_some() || self.pac_file.is_some()) && !self.is_proxy_exception(target)
+    }
+
+    fn is_proxy_exception(&self, target: &Address) -> bool {
+        self.proxy_exceptions.iter().any(|exception| exception.matches(target))
+    }
+
+    fn find_proxy(&self, address: Option<&Address>) -> Option<Arc<Proxy>> {
+        let configured = self.proxy.clone().filter(|proxy| Some(&proxy.address) == address);
+        configured.or_else(|| Some(self.pac_file.as_ref()?.get_proxy(address?)))
+    }
+
+    /// Replaces an attempt that lacks its proxy with those of the PAC file. Without an answer, the configured proxy serves.
+    async fn select_proxies(&self, attempt: &Attempt) -> Result<Vec<Attempt>, DialError> {
+        let Some(file) = self.pac_file.as_ref().filter(|_| attempt.lacks_proxy()) else {
+            return Ok(vec![attempt.clone()]);
+        };
+        let result = timeout(self.step_timeout, file.find_routes(&attempt.target)).await;
+        let result = result.unwrap_or_else(|_| Err(DialError::TimedOut { address: attempt.target.to_string() }));
+        let routes = match (result, &self.proxy) {
+            (Ok(routes), _) if !routes.is_empty() => routes,
+            (_, Some(proxy)) => vec![Some(proxy.address.clone())],
+            (result, None) => result.map(|_| vec![None])?,
+        };
+        let create_attempt = |proxy: Option<Address>| Attempt {
+            mode: Mode::new(proxy.is_some(), attempt.mode.uses_websocket()),
+            proxy,
+            ..attempt.clone()
+        };
+        Ok(routes.into_iter().map(create_attempt).collect())
     }
 
     /// Sets the timeout of each step of an attempt: lookup, TCP connect, CONNECT and handshake. The default is 10 s.
@@ -205,7 +256,8 @@ impl Dialer {
 
     fn record_mode(&self, history: &mut History, route: &Route) {
         // A host that bypasses the proxy says nothing about the way to other hosts.
-        let is_exception = self.proxy.as_ref().is_some_and(|proxy| !proxy.is_used_for(&route.hop.target));
+        let is_exception =
+            (self.proxy.is_some() || self.pac_file.is_some()) && self.is_proxy_exception(&route.hop.target);
         if history.get_current_mode() != Some(route.mode) && !is_exception {
             tracing::debug!(event = "dial_mode_found", mode = %route.mode);
             history.mode = Some((route.mode, Instant::now()));
@@ -228,15 +280,20 @@ impl Dialer {
     ) -> Result<Vec<Attempt>, DialError> {
         let mut attempts = Vec::new();
         for target in addresses.iter().filter_map(|text| Address::parse(text)) {
-            let has_proxy = self.proxy.as_ref().is_some_and(|proxy| proxy.is_used_for(&target));
-            let routes: &[bool] = match (self.setting, has_proxy) {
+            let routes: &[bool] = match (self.setting, self.may_use_proxy(&target)) {
                 (ModeSetting::Direct, _) | (_, false) => &[false],
                 (ModeSetting::Auto, true) => &[true, false],
                 (ModeSetting::Proxy | ModeSetting::WebSocket, true) => &[true],
             };
             for &uses_proxy in routes {
                 let (mode, has_fallback) = choose_mode(uses_proxy);
-                attempts.push(Attempt { target: target.clone(), mode, has_fallback });
+                let proxy = self.proxy.as_ref().filter(|_| uses_proxy && self.pac_file.is_none());
+                attempts.push(Attempt {
+                    target: target.clone(),
+                    proxy: proxy.map(|it| it.address.clone()),
+                    mode,
+                    has_fallback,
+                });
             }
         }
         if attempts.is_empty() {

@@ -75,7 +75,7 @@ impl Dialer {
     pub async fn recheck_workarounds(&self, check: &PathCheck, route: &Route) -> Result<Route, DialError> {
         let avoided_hop = self.lock_history().workarounds.find_avoided_hop(&check.addresses).cloned();
         let avoided_route = avoided_hop.map(|hop| {
-            let uses_proxy = hop.uses_proxy;
+            let uses_proxy = hop.proxy.is_some();
             Route { hop, mode: Mode::new(uses_proxy, route.mode.uses_websocket()), ..*route }
         });
         self.compare_routes(check, avoided_route.as_ref().unwrap_or(route)).await
@@ -139,8 +139,11 @@ impl Dialer {
 
     async fn probe_other_hops(&self, check: &PathCheck, route: &Route) -> Result<Route, DialError> {
         let choose_mode = |uses_proxy| (Mode::new(uses_proxy, route.mode.uses_websocket()), false);
-        let attempts = self.plan_attempts(&check.addresses, choose_mode)?;
-        let lookup_timeout = self.get_check_dial_timeout();
+        let (planned, lookup_timeout) =
+            (self.plan_attempts(&check.addresses, choose_mode)?, self.get_check_dial_timeout());
+        let selections = join_all(planned.iter().map(|attempt| timeout(lookup_timeout, self.select_proxies(attempt))));
+        let mut attempts: Vec<_> = selections.await.into_iter().flatten().flatten().flatten().collect();
+        attempts.dedup();
         let lookups = attempts.iter().map(|attempt| timeout(lookup_timeout, resolve_endpoints(self, attempt)));
         let answers = join_all(lookups).await;
         let routes = attempts.iter().zip(answers).flat_map(|(attempt, answer)| {

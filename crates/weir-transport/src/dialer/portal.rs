@@ -20,8 +20,7 @@ impl Dialer {
     pub async fn detect_portal(&self, addresses: &[String]) -> bool {
         let targets = addresses.iter().filter_map(|address| Address::parse(address));
         let is_direct = |target: &Address| {
-            matches!(self.setting, ModeSetting::Auto | ModeSetting::Direct)
-                || !self.proxy.as_ref().is_some_and(|proxy| proxy.is_used_for(target))
+            matches!(self.setting, ModeSetting::Auto | ModeSetting::Direct) || !self.may_use_proxy(target)
         };
         let requests: FuturesUnordered<_> = targets
             .filter(is_direct)

@@ -34,7 +34,6 @@ const MAX_METHOD_COUNT: usize = 3;
 pub struct Proxy {
     pub address: Address,
     pub login: Option<Login>,
-    pub exceptions: Vec<ProxyException>,
     /// Those of its last challenge.
     schemes: Mutex<Vec<String>>,
     kerberos_lock: Arc<tokio::sync::Mutex<()>>,
@@ -51,7 +50,11 @@ pub enum ProxyException {
 }
 
 impl Proxy {
-    pub fn parse(text: &str, no_proxy: &[String]) -> Result<Self, ConfigError> {
+    pub fn new(address: Address, login: Option<Login>) -> Self {
+        Self { address, login, schemes: Mutex::default(), kerberos_lock: Arc::default() }
+    }
+
+    pub fn parse(text: &str) -> Result<Self, ConfigError> {
         let scheme = if text.contains("://") { "" } else { "http://" };
         let url = Url::parse(&format!("{scheme}{}", text.trim())).or(Err(ConfigError::InvalidProxy))?;
         // An unescaped `/`, `?` or `#` in a password would make a part of the credentials parse as the address.
@@ -59,18 +62,9 @@ impl Proxy {
         let host = url.host().filter(|_| url.scheme() == "http" && !has_suffix).ok_or(ConfigError::InvalidProxy)?;
         let credentials = format!("{}:{}", url.username(), url.password().unwrap_or_default());
         let address = Address { host: host.to_owned(), port: url.port().unwrap_or(80) };
-        Ok(Self {
-            login: (credentials != ":")
-                .then(|| Login::new(address.to_string(), percent_decode_str(&credentials).collect())),
-            address,
-            schemes: Mutex::default(),
-            kerberos_lock: Arc::default(),
-            exceptions: no_proxy.iter().filter_map(|entry| ProxyException::parse(entry.trim())).collect(),
-        })
-    }
-
-    pub fn is_used_for(&self, target: &Address) -> bool {
-        !self.exceptions.iter().any(|exception| exception.matches(target))
+        let login =
+            (credentials != ":").then(|| Login::new(address.to_string(), percent_decode_str(&credentials).collect()));
+        Ok(Self::new(address, login))
     }
 
     pub fn build_unreachable_error(&self, reason: impl ToString) -> DialError {
@@ -193,7 +187,7 @@ fn is_rejection(scheme: &str, offered: &[String]) -> bool {
 }
 
 impl ProxyException {
-    fn parse(entry: &str) -> Option<Self> {
+    pub(super) fn parse(entry: &str) -> Option<Self> {
         if entry == "*" {
             return Some(Self::All);
         }
@@ -212,7 +206,7 @@ impl ProxyException {
         })
     }
 
-    fn matches(&self, target: &Address) -> bool {
+    pub(super) fn matches(&self, target: &Address) -> bool {
         match (self, &target.host) {
             (Self::All, _) => true,
             (Self::Network(_, Some(port)) | Self::Domain(_, Some(port)), _) if *port != target.port => false,

@@ -17,7 +17,7 @@ use tokio::{
 };
 
 use super::{
-    DialError, Dialer, Interception, Mode, nat64,
+    DialError, Dialer, Interception, Mode, ModeSetting, nat64,
     resolver::Address,
     route::{Hop, Route, Workarounds},
 };
@@ -35,17 +35,23 @@ const SMALL_SEGMENT_DELAY: Duration = Duration::from_secs(4);
 /// Fits the 576 bytes that every IPv4 path carries.
 const SMALL_SEGMENT_SIZE: u32 = 536;
 
-#[derive(Clone)]
+#[derive(Clone, PartialEq, Eq)]
 pub struct Attempt {
     pub target: Address,
+    /// Also `None` until a PAC file has named it.
+    pub proxy: Option<Address>,
     pub mode: Mode,
     /// Whether to try the same route with WebSocket toggled, if it connects and the handshake fails or stalls.
     pub has_fallback: bool,
 }
 
 impl Attempt {
+    pub fn lacks_proxy(&self) -> bool {
+        self.mode.uses_proxy() && self.proxy.is_none()
+    }
+
     pub fn create_route(&self, endpoint: SocketAddr, has_small_segments: bool) -> Route {
-        let hop = Hop { target: self.target.clone(), endpoint, uses_proxy: self.mode.uses_proxy() };
+        let hop = Hop { target: self.target.clone(), endpoint, proxy: self.proxy.clone() };
         Route { hop, mode: self.mode, has_small_segments }
     }
 }
@@ -71,6 +77,7 @@ enum Step {
 }
 
 enum Outcome<T> {
+    Selected(Vec<Attempt>),
     Resolved(Vec<SocketAddr>),
     Connected(Step),
     Finished(Winner<T>),
@@ -138,6 +145,7 @@ impl<'a> Race<'a> {
             }
             match outcome {
                 Ok(Outcome::Finished(winner)) => return Ok(winner),
+                Ok(Outcome::Selected(attempts)) => self.queue_selection(attempts),
                 Ok(Outcome::Resolved(endpoints)) => self.queue_endpoints(attempt, endpoints),
                 Ok(Outcome::Connected(step)) => self.queue.push_front((attempt, step)),
                 Err(error) => self.record_failure(&attempt, handshake_endpoint, error),
@@ -163,6 +171,19 @@ impl<'a> Race<'a> {
         self.leader = (self.leader.0 + 1, Instant::now() + (expected_time * 3 / 2).clamp(MIN_STAGGER, MAX_STAGGER));
         self.is_leader_handshake = matches!(step, Step::Handshake { .. });
         Some((attempt, step))
+    }
+
+    /// Queues the routes of a PAC file next. Where the dial has a direct attempt anyway, `DIRECT` only moves that.
+    fn queue_selection(&mut self, attempts: Vec<Attempt>) {
+        for attempt in attempts.into_iter().rev() {
+            if attempt.proxy.is_some() || self.dialer.setting != ModeSetting::Auto {
+                self.queue.push_front((attempt, Step::Resolve));
+            } else if let Some(index) =
+                self.queue.iter().position(|(it, _)| it.target == attempt.target && !it.mode.uses_proxy())
+            {
+                self.queue.make_contiguous()[..=index].rotate_right(1);
+            }
+        }
     }
 
     /// Queues the first endpoint next, the others after the remaining addresses of the same mode, and avoided ones last.
@@ -198,7 +219,7 @@ impl<'a> Race<'a> {
 
 fn build_fallback(attempt: &Attempt) -> Attempt {
     let mode = Mode::new(attempt.mode.uses_proxy(), !attempt.mode.uses_websocket());
-    Attempt { target: attempt.target.clone(), mode, has_fallback: false }
+    Attempt { mode, has_fallback: false, ..attempt.clone() }
 }
 
 async fn run_step<T, Handshake>(
@@ -212,6 +233,7 @@ where
     Handshake: Future<Output = Result<T, HandshakeError>>,
 {
     match step {
+        Step::Resolve if attempt.lacks_proxy() => dialer.select_proxies(attempt).await.map(Outcome::Selected),
         Step::Resolve => resolve_endpoints(dialer, attempt).await.map(Outcome::Resolved),
         Step::Connect(endpoint) => {
             let (stream, connect_time) =
@@ -241,8 +263,8 @@ where
 
 /// A proxy resolves the target itself: its clients often have no DNS for outside names.
 pub async fn resolve_endpoints(dialer: &Dialer, attempt: &Attempt) -> Result<Vec<SocketAddr>, DialError> {
-    let (proxy, target) = (dialer.proxy.as_ref().filter(|_| attempt.mode.uses_proxy()), &attempt.target);
-    let answer = dialer.resolver.resolve(proxy.map_or(target, |proxy| &proxy.address), dialer.step_timeout).await;
+    let (proxy, target) = (dialer.find_proxy(attempt.proxy.as_ref()), &attempt.target);
+    let answer = dialer.resolver.resolve(attempt.proxy.as_ref().unwrap_or(target), dialer.step_timeout).await;
     let endpoints = answer.map_err(|error| match proxy {
         Some(proxy) => proxy.build_unreachable_error(error),
         None => DialError::Dns { host: target.host.to_string(), reason: error.to_string() },
@@ -266,7 +288,7 @@ where
 
 /// Returns a connection to the route's target, and the duration of the last round trip that it took.
 async fn connect_hop(dialer: &Dialer, route: &Route) -> Result<(TcpStream, Duration), DialError> {
-    let (proxy, target) = (dialer.proxy.as_ref().filter(|_| route.hop.uses_proxy), &route.hop.target);
+    let (proxy, target) = (&dialer.find_proxy(route.hop.proxy.as_ref()), &route.hop.target);
     let start = Instant::now();
     let connect = || {
         connect_endpoint(dialer, route).map_err(move |error| match proxy {

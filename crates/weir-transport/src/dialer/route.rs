@@ -11,7 +11,7 @@ const MAX_AVOIDED_COUNT: usize = 64;
 pub(super) struct Hop {
     pub target: Address,
     pub endpoint: SocketAddr,
-    pub uses_proxy: bool,
+    pub proxy: Option<Address>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]

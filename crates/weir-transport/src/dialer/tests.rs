@@ -166,21 +166,39 @@ fn no_proxy_matches_suffixes_addresses_and_networks() {
         ("", "a.test:443", false),
     ];
     for (entry, target, is_exception) in cases {
-        let proxy = Proxy::parse("proxy.test:3128", &[entry.into()]).unwrap();
-        assert_eq!(!proxy.is_used_for(&parse_address(target)), is_exception, "{entry} {target}");
+        let (proxy, no_proxy) = (Some("proxy.test:3128".into()), vec![entry.into()]);
+        let dialer = Dialer::new(&DialerConfig { proxy, no_proxy, ..DialerConfig::default() }).unwrap();
+        assert_eq!(!dialer.may_use_proxy(&parse_address(target)), is_exception, "{entry} {target}");
     }
 }
 
 #[test]
 fn the_environment_fills_only_unset_fields() {
     let variables = [("HTTPS_PROXY", "socks5://a.test"), ("ALL_PROXY", "b.test:3128"), ("no_proxy", "c.test, d.test")];
-    let proxy = Dialer::new(&read_environment(DialerConfig::default(), &variables)).unwrap().proxy.unwrap();
-    assert_eq!(proxy.address, parse_address("b.test:3128"));
-    let uses_proxy = ["d.test:443", "127.0.0.1:443", "e.test:443"].map(|text| proxy.is_used_for(&parse_address(text)));
+    let dialer = Dialer::new(&read_environment(DialerConfig::default(), &variables)).unwrap();
+    assert_eq!(dialer.proxy.as_ref().unwrap().address, parse_address("b.test:3128"));
+    let uses_proxy =
+        ["d.test:443", "127.0.0.1:443", "e.test:443"].map(|text| dialer.may_use_proxy(&parse_address(text)));
     assert_eq!(uses_proxy, [false, false, true]);
 
     let disabled = DialerConfig { proxy: Some(String::new()), ..DialerConfig::default() };
     assert!(Dialer::new(&read_environment(disabled, &variables)).unwrap().proxy.is_none());
+}
+
+#[test]
+fn desktop_selects_the_proxy_only_if_nothing_else_does() {
+    let desktop = ("XDG_CURRENT_DESKTOP", "GNOME");
+    for (settings, variable, expected) in [
+        ("", desktop, Some("system")),
+        ("", ("auto_proxy", "http://a.test/a.pac"), Some("http://a.test/a.pac")),
+        ("", ("HTTPS_PROXY", "a.test:3128"), None),
+        ("proxy = ''", ("auto_proxy", "http://a.test/a.pac"), None),
+        ("pac_url = ''", desktop, Some("")),
+        ("mode = 'websocket'", desktop, None),
+    ] {
+        let config = read_environment(toml::from_str(settings).unwrap(), &[desktop, variable]);
+        assert_eq!(config.pac_url.as_deref(), expected, "{settings} {variable:?}");
+    }
 }
 
 #[test]
@@ -194,6 +212,7 @@ fn the_configuration_is_validated_and_hides_passwords() {
     assert!(toml::from_str::<DialerConfig>("proxi = 'a.test'").is_err());
     let get_error = |text| Dialer::new(&toml::from_str(text).unwrap()).unwrap_err();
     assert_eq!(get_error("mode = 'proxy'"), ConfigError::MissingProxy);
+    assert_eq!(get_error("pac_url = 'a.test/a.pac'"), ConfigError::InvalidPacUrl);
     assert_eq!(get_error("proxy = 'https://a.test'"), ConfigError::InvalidProxy);
     assert_eq!(get_error("proxy = 'http://user:123/secret@a.test'"), ConfigError::InvalidProxy);
     #[cfg(target_os = "linux")]

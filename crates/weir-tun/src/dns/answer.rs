@@ -7,7 +7,7 @@ use tokio::{io::AsyncReadExt, time::timeout};
 use weir_directory::{DOMAIN_SUFFIX, Destination, HostPattern, RecordType};
 
 use super::{Responder, message::Query};
-use crate::session::Session;
+use crate::{capture::list_proxy_hosts, session::Session};
 
 /// A stub resolver gives up after 5 s and asks again, which an unknown name should not need.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(3);
@@ -44,7 +44,10 @@ async fn answer_query(session: &Session, query: &Query<'_>) -> Option<Vec<u8>> {
         Some(TYPE::TXT) => Some(RecordType::Txt),
         _ => None,
     };
-    if name.parse::<std::net::IpAddr>().is_ok() || session.infrastructure_hosts.lock().contains(name) {
+    if name.parse::<std::net::IpAddr>().is_ok()
+        || session.infrastructure_hosts.lock().contains(name)
+        || list_proxy_hosts(client).any(|host| host == name)
+    {
         return None;
     }
     let service = name.strip_suffix(DOMAIN_SUFFIX);

@@ -138,6 +138,7 @@ impl Config {
         match Dialer::from_environment(&self.dialer) {
             Ok(_) => {}
             Err(error @ ConfigError::InvalidProxy) => return Err(KeyError::new("dialer.proxy", error)),
+            Err(error @ ConfigError::InvalidPacUrl) => return Err(KeyError::new("dialer.pac_url", error)),
             Err(error @ ConfigError::MissingProxy) => return Err(KeyError::new("dialer.mode", error)),
             Err(error) => return Err(KeyError::new("dialer.congestion_control", error)),
         }

@@ -155,6 +155,67 @@ fn rejected_password_is_explained() {
     assert_eq!(client.read_json(&["doctor"])["code"], "proxy_authentication");
 }
 
+/// The script names a dead proxy first, and looks up a name that the laptop's DNS lacks.
+fn write_pac_file(client: &HostedNode, proxy: SocketAddr) {
+    let script = format!(
+        "function FindProxyForURL(url, host) {{
+           if (isResolvable('a.' + host) || !shExpMatch(url, 'https://*/')) return 'DIRECT';
+           return 'SOCKS 127.0.0.1:1; PROXY 127.0.0.1:1; PROXY {proxy}';
+         }}"
+    );
+    fs::write(client.directory().join("proxy.pac"), script).unwrap();
+}
+
+#[test]
+fn pac_file_of_the_desktop_or_the_environment_selects_the_proxy() {
+    require_lab!();
+    let deployment = start_deployment(3);
+    let squid = Squid::start(&deployment, "http_port 3128\nhttp_access allow all");
+    let mut client = deployment.create_client("laptop", AddressFamilies::Ipv4);
+    squid.confine_node(&mut client, "");
+    write_pac_file(&client, squid.address);
+    let url = format!("http://127.0.0.1:{}/proxy.pac", client.host.run(|| start_file_server(0, client.directory())));
+    let set_environment = |client: &mut HostedNode, variables: &[(&str, &str)]| {
+        client.environment = variables.iter().map(|&(name, value)| (name.into(), value.into())).collect();
+    };
+
+    set_environment(&mut client, &[("XDG_CURRENT_DESKTOP", "ubuntu:GNOME"), ("GSETTINGS_BACKEND", "keyfile")]);
+    for setting in [["mode", "auto"], ["autoconfig-url", &url]] {
+        read_output(client.create_host_command("gsettings").args(["set", "org.gnome.system.proxy"]).args(setting));
+    }
+    deployment.enroll_node(&client);
+    client.start();
+    assert_download(&deployment, &client, 1 << 20);
+    assert_eq!(client.read_json(&["status"])["dial_mode"], "proxy");
+
+    let path = client.directory().join("proxy.pac");
+    set_environment(&mut client, &[("auto_proxy", &format!("file://{}", path.display()))]);
+    client.start();
+    open_echo_stream(&client);
+
+    fs::write(path, "function FindProxyForURL() { return missing(); }").unwrap();
+    client.start();
+    let diagnosis = client.read_json(&["doctor"]);
+    assert!(diagnosis["message"].as_str().unwrap().contains("missing is not defined"), "{diagnosis}");
+}
+
+#[test]
+fn pac_file_gives_the_password_only_to_its_own_proxy() {
+    require_lab!();
+    let deployment = start_deployment(3);
+    let squid = Squid::start(&deployment, TUNNEL_SETTINGS);
+    let mut client = squid.start_client(&deployment);
+    write_pac_file(&client, squid.address);
+    client.add_settings(&format!("dialer.pac_url = '{}'", client.directory().join("proxy.pac").display()));
+    client.start();
+    open_echo_stream(&client);
+
+    client.environment[0].1 = format!("http://ada:{ENCODED_PASSWORD}@other.example:{PORT}");
+    client.start();
+    let diagnosis = client.read_json(&["doctor"]);
+    assert!(diagnosis["message"].as_str().unwrap().contains("set HTTPS_PROXY=http://USER:PASSWORD@"), "{diagnosis}");
+}
+
 /// The proxy's host is also the controller of a Samba domain, and has no Basic login.
 #[test]
 fn domain_user_logs_in_by_ntlm_and_kerberos() {
