@@ -22,7 +22,7 @@ const SQLITE_FILE: &str = "access.db";
 /// The cache holds the index pages that a batch changes, and checkpoints are rare because each rewrites those pages.
 const SQLITE_SETTINGS: &str = "PRAGMA busy_timeout = 60000; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; \
     PRAGMA cache_size = -65536; PRAGMA wal_autocheckpoint = 32768";
-/// How many of the database's connections queries may occupy. Writes take one more.
+/// How many of the database's connections queries may occupy. Writes take one more, as do checks of logins.
 const MAX_QUERY_COUNT: usize = 2;
 
 pub(crate) struct AccessStore {
@@ -73,7 +73,7 @@ impl AccessStore {
 }
 
 fn open_sqlite_pool(path: &std::path::Path) -> Result<AnyPool, Error> {
-    let options = AnyPoolOptions::new().max_connections(MAX_QUERY_COUNT as u32 + 1).after_connect(|connection, _| {
+    let options = AnyPoolOptions::new().max_connections(MAX_QUERY_COUNT as u32 + 2).after_connect(|connection, _| {
         Box::pin(async move { sqlx::raw_sql(SQLITE_SETTINGS).execute(connection).await.map(drop) })
     });
     Ok(options.connect_lazy_with(sqlx::ConnectOptions::disable_statement_logging(prepare_sqlite_file(path)?)))

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use sqlx::{AssertSqlSafe, Row};
-use weir_directory::{Name, UnixSeconds};
+use weir_directory::{Name, UnixSeconds, access::UnixMilliseconds};
 
 use crate::{
     controller::Controller,
@@ -18,6 +18,20 @@ use crate::{
 
 const ROWS_PER_STATEMENT: usize = 1024;
 const BLOCKS_PER_QUERY: u64 = 64;
+const MAX_WORD_COUNT: usize = 8;
+const MAX_WORD_SIZE: usize = 256;
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct AuditFilter {
+    /// Selects the entries that contain each of its words, whatever their case.
+    pub text: String,
+    pub since: UnixMilliseconds,
+    pub until: Option<UnixMilliseconds>,
+    /// Selects the entries with a lower sequence number.
+    pub before: Option<u64>,
+    /// The newest entries are returned.
+    pub limit: u32,
+}
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct AuditVerification {
@@ -120,6 +134,32 @@ impl Controller {
         self.extend_audit_table().await?;
         let statement = "SELECT * FROM audit_log WHERE $1 IN ('', actor, subject) ORDER BY sequence DESC LIMIT $2";
         let query = sqlx::query(statement).bind(name.map_or("", Name::as_str)).bind(i64::from(limit));
+        query.fetch_all(&self.database.pool).await?.iter().rev().map(parse_audit_row).collect()
+    }
+
+    /// Returns the entries oldest first.
+    pub(crate) async fn search_audit_entries(&self, filter: &AuditFilter) -> Result<Vec<AuditEntry>, Error> {
+        let words = filter.text.split(|character: char| character.is_whitespace() || character.is_control());
+        let words: Vec<_> = words.filter(|word| !word.is_empty()).map(str::to_ascii_lowercase).collect();
+        if words.len() > MAX_WORD_COUNT || words.iter().any(|word| word.len() > MAX_WORD_SIZE) {
+            let message = format!("the text has more than {MAX_WORD_COUNT} words, or one above {MAX_WORD_SIZE} bytes");
+            return Err(refuse_input(None, message).into());
+        }
+        self.extend_audit_table().await?;
+        let format_condition = |number| {
+            format!("AND LOWER(actor || ' ' || action || ' ' || subject || ' ' || detail) LIKE ${number} ESCAPE '!' ")
+        };
+        let statement = format!(
+            "SELECT * FROM audit_log WHERE sequence < $1 AND recorded_at >= $2 AND recorded_at < $3 {}\
+             ORDER BY sequence DESC LIMIT $4",
+            (5..5 + words.len()).map(format_condition).collect::<String>(),
+        );
+        let bounds = [filter.before, Some(filter.since / 1000), filter.until.map(|time| time.div_ceil(1000))];
+        let bounds = bounds.map(|bound| bound.and_then(|bound| i64::try_from(bound).ok()).unwrap_or(i64::MAX));
+        let query = bounds.into_iter().fold(sqlx::query(AssertSqlSafe(statement)), |query, bound| query.bind(bound));
+        let escape_word = |word: &String| word.replace('!', "!!").replace('%', "!%").replace('_', "!_");
+        let query = query.bind(i64::from(filter.limit));
+        let query = words.iter().fold(query, |query, word| query.bind(format!("%{}%", escape_word(word))));
         query.fetch_all(&self.database.pool).await?.iter().rev().map(parse_audit_row).collect()
     }
 

@@ -20,10 +20,12 @@ const MAX_LIFETIME: Duration = Duration::from_secs(3650 * DAY.as_secs());
 #[serde(default, deny_unknown_fields)]
 pub struct ControllerConfig {
     pub listen: SocketAddr,
-    /// The PEM certificate chain for HTTPS. The JSON API is served only with one.
+    /// The PEM certificate chain for HTTPS. The JSON API and the web console are served only with one.
     pub certificate_file: Option<PathBuf>,
     /// The PEM private key of `certificate_file`.
     pub key_file: Option<PathBuf>,
+    /// A loopback address that also serves the web console, by plain HTTP.
+    pub console_listen: Option<SocketAddr>,
     /// A `postgres://` or `sqlite://` URL. The default is the SQLite file `controller.db` in the state directory.
     pub database: Option<String>,
     #[serde(with = "humantime_serde")]
@@ -60,6 +62,7 @@ impl Default for ControllerConfig {
             listen: (Ipv4Addr::UNSPECIFIED, 443).into(),
             certificate_file: None,
             key_file: None,
+            console_listen: None,
             database: None,
             credential_lifetime: 30 * DAY,
             renewal_grace_period: 180 * DAY,
@@ -86,6 +89,12 @@ impl ControllerConfig {
             return Err(Error::InvalidConfig(
                 "controller.certificate_file and controller.key_file need each other".into(),
             ));
+        }
+        if let Some(address) = self.console_listen.filter(|address| !address.ip().is_loopback()) {
+            return Err(Error::InvalidConfig(format!(
+                "controller.console_listen is {address}; expected a loopback address, because it has no TLS. For other \
+                 machines, set controller.certificate_file"
+            )));
         }
         match self.get_postgresql_url() {
             Some(url) => PostgreSqlUrl::check_syntax(url).map_err(describe_invalid_database),

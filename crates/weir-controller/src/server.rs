@@ -26,7 +26,10 @@ use weir_enrollment::{
 use weir_transport::{HandshakePermit, HttpsStream, Incoming, Listener, ListenerConfig};
 
 use crate::{
-    admin::api::{ADMIN_PATH, ADMIN_TIMEOUT, AdminRequest, AdminResponse, RequestOptions},
+    admin::{
+        api::{ADMIN_PATH, ADMIN_TIMEOUT, AdminRequest, AdminResponse, RequestOptions},
+        console::{ConsoleListener, Transport, route::is_console_path},
+    },
     config::ControllerConfig,
     controller::Controller,
     database::check_database_setting,
@@ -60,6 +63,7 @@ pub async fn run(
 /// A controller that has opened its database and its port.
 pub struct Server {
     listener: Listener,
+    console_listener: ConsoleListener,
     controller: Arc<Controller>,
     maintenance: Maintenance,
     metrics: Metrics,
@@ -77,7 +81,14 @@ impl Server {
         let controller = Arc::new(Controller::open(config, state_directory).await?.into_serving());
         controller.database.record_backend(&controller.state_directory);
         let maintenance = Maintenance::start(controller.clone(), metrics.clone()).await?;
-        Ok(Self { listener: Listener::bind(listener_config).await?, controller, maintenance, metrics })
+        let console_listener = ConsoleListener::bind(controller.config.console_listen).await;
+        Ok(Self {
+            listener: Listener::bind(listener_config).await?,
+            console_listener,
+            controller,
+            maintenance,
+            metrics,
+        })
     }
 
     pub fn local_address(&self) -> SocketAddr {
@@ -87,7 +98,7 @@ impl Server {
     /// Requests in progress at shutdown are dropped: each has either committed or rolled back, and callers retry.
     pub async fn serve(self, shutdown: impl Future<Output = ()>) {
         tracing::info!(event = "controller_started", address = %self.local_address());
-        let Self { listener, controller, maintenance, metrics } = self;
+        let Self { listener, console_listener, controller, maintenance, metrics } = self;
         let shared = Arc::new(Shared {
             controller: controller.clone(),
             metrics,
@@ -107,6 +118,7 @@ impl Server {
         };
         tokio::select! {
             () = listener.serve_with_https(handle_link, handle_https) => {}
+            never = console_listener.serve(controller.clone()) => match never {},
             () = maintenance.run() => {}
             never = controller.enforce_access_retention() => match never {},
             () = shutdown => {}
@@ -145,14 +157,20 @@ async fn run_until_stopped(mut stop_receiver: watch::Receiver<()>, connection: i
 }
 
 async fn serve_json_connection(shared: Arc<Shared>, stream: HttpsStream, permit: HandshakePermit) {
-    let answer_request = |request| async {
-        let response = shared.controller.answer_json_request(request, || permit.release()).await;
+    let answer_request = |request: Request| async {
+        let (endpoint, response) = match is_console_path(request.uri().path()) {
+            true => (
+                "console",
+                shared.controller.answer_console_request(request, Transport::Https, || permit.release()).await,
+            ),
+            false => ("api", shared.controller.answer_json_request(request, || permit.release()).await),
+        };
         let label = match response.status() {
-            StatusCode::OK => "ok",
+            StatusCode::OK | StatusCode::SEE_OTHER => "ok",
             StatusCode::SERVICE_UNAVAILABLE => "unavailable",
             _ => "refused",
         };
-        shared.metrics.requests.get_or_create(&[("endpoint", "api"), ("result", label)]).inc();
+        shared.metrics.requests.get_or_create(&[("endpoint", endpoint), ("result", label)]).inc();
         response
     };
     if let Err(error) = serve_request(stream, |request| (false, answer_request(request))).await {

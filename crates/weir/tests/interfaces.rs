@@ -7,6 +7,7 @@ mod interfaces {
     mod byte_counts;
     mod commands;
     mod connector_state;
+    mod console;
     mod differential;
     mod doctor;
     mod fixture;

@@ -54,3 +54,9 @@ CREATE TABLE IF NOT EXISTS client_reports (
     report BYTEA NOT NULL,
     PRIMARY KEY (user_name, device, topic)
 );
+
+-- The web console's logins. `id` is the hash of a cookie, and `expires_at` is in seconds.
+CREATE TABLE IF NOT EXISTS console_sessions (
+    id TEXT NOT NULL PRIMARY KEY,
+    expires_at BIGINT NOT NULL
+);

@@ -63,7 +63,11 @@ pub struct ErrorEntry {
 
 impl Controller {
     pub(crate) async fn describe_user(&self, name: &Name) -> Result<UserDetails, Error> {
-        let identity = find_technician(self.list_identities().await?, name)?;
+        let mut identities = self.load_inventory(Some(name)).await?.list_identities(Some(name));
+        if identities.is_empty() {
+            identities = self.list_identities().await?;
+        }
+        let identity = find_technician(identities, name)?;
         let mut sessions = self.list_sessions(Some(name)).await?;
         sessions.retain(|session| session.identity == *name);
         let filter = AccessFilter { user: Some(name.clone()), limit: RECENT_STREAM_COUNT, ..AccessFilter::default() };

@@ -78,7 +78,7 @@ impl AccessArgs {
     }
 }
 
-fn parse_time(text: &str) -> Result<UnixMilliseconds, String> {
+pub(super) fn parse_time(text: &str) -> Result<UnixMilliseconds, String> {
     let time = (humantime::parse_rfc3339_weak(text)
         .or_else(|_| humantime::parse_rfc3339_weak(&format!("{text}T00:00:00"))))
     .ok()
@@ -94,7 +94,7 @@ fn escape_cell(text: &str) -> String {
     format!("{}{text}", if text.starts_with(['=', '+', '-', '@', '\t', '\r']) { "'" } else { "" })
 }
 
-fn format_csv(rows: &[AccessRow]) -> String {
+pub(super) fn format_csv(rows: &[AccessRow]) -> String {
     let format_time = |time| humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(time)).to_string();
     let format_number = |number: Option<u64>| number.map(|it| it.to_string());
     let format_row = |row: &AccessRow| {

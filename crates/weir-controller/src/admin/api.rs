@@ -11,7 +11,7 @@ pub use super::certificate::AdminCertificate;
 pub use crate::{
     access::{AccessFilter, AccessRow, DeviceEntry, ErrorEntry, PathEntry, UserDetails},
     account::{AdminRole, Kind},
-    audit::AuditVerification,
+    audit::{AuditFilter, AuditVerification},
     entry::{AuditEntry, Recovery},
     fleet::{NodeEntry, NodeHealth, Problems, ServiceEntry, ServiceState, SessionEntry},
     identities::{DeviceSummary, GrantSummary, IdentityState, IdentitySummary, Invitee, Roster},
@@ -76,6 +76,7 @@ pub enum AdminRequest {
     ConfirmDelivery { command_id: i64 },
     SkipCatchUpWithKey { signature: Signature },
     ListAccesses(AccessFilter),
+    SearchAudit(AuditFilter),
     ShowUser { name: Name },
     GetIdentity { name: Name },
     AddToken { name: Name, role: AdminRole, secret_hash: [u8; 32], lifetime: Option<Duration> },
@@ -98,6 +99,7 @@ impl AdminRequest {
                 | Self::ListServices
                 | Self::ListSessions { .. }
                 | Self::GetAudit { .. }
+                | Self::SearchAudit(_)
                 | Self::VerifyAudit
                 | Self::ListAccesses(_)
                 | Self::ShowUser { .. }

@@ -155,6 +155,8 @@ impl Controller {
             AdminReply::Services(rows) => json!(rows),
             AdminReply::Sessions(rows) => json!(rows),
             AdminReply::AuditVerification(result) => json!(result),
+            AdminReply::Accesses { rows, is_truncated } => json!({ "rows": rows, "is_truncated": is_truncated }),
+            AdminReply::User(details) => json!(details),
             AdminReply::Synced(reply) => json!(reply),
             AdminReply::Revoked { voided_tokens } => json!({ "voided_tokens": voided_tokens }),
             _ => json!({}),

@@ -7,10 +7,13 @@ use percent_encoding::percent_decode_str;
 use serde::{Deserialize, de::DeserializeOwned};
 use weir_directory::Name;
 
-use super::api::{AdminRequest, Approval, InviteRequest, Invitee, Kind, Roster, SyncRequest};
+use super::access::parse_time;
+use super::api::{
+    AccessFilter, AdminRequest, Approval, AuditFilter, InviteRequest, Invitee, Kind, Roster, SyncRequest,
+};
 
 const PATH_PREFIX: &str = "/api/v1/";
-const DEFAULT_AUDIT_LIMIT: u32 = 100;
+const DEFAULT_ROW_LIMIT: u32 = 100;
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum RouteError {
@@ -90,8 +93,22 @@ pub fn parse_request(method: &Method, target: &str, body: &[u8]) -> Result<Admin
         ("GET", ["devices"]) => AdminRequest::ListDevices { name: None },
         ("GET", ["audit"]) => AdminRequest::GetAudit {
             name: query.take_value("name", str::parse)?,
-            limit: query.take_value("limit", str::parse)?.unwrap_or(DEFAULT_AUDIT_LIMIT),
+            limit: query.take_value("limit", str::parse)?.unwrap_or(DEFAULT_ROW_LIMIT),
         },
+        ("GET", ["audit", "search"]) => AdminRequest::SearchAudit(AuditFilter {
+            text: query.take_value("text", str::parse)?.unwrap_or_default(),
+            since: query.take_value("since", parse_time)?.unwrap_or(0),
+            until: query.take_value("until", parse_time)?,
+            before: query.take_value("before", str::parse)?,
+            limit: query.take_value("limit", str::parse)?.unwrap_or(DEFAULT_ROW_LIMIT),
+        }),
+        ("GET", ["access"]) => AdminRequest::ListAccesses(AccessFilter {
+            user: query.take_value("user", str::parse)?,
+            service: query.take_value("service", str::parse)?,
+            since: query.take_value("since", parse_time)?.unwrap_or(0),
+            until: query.take_value("until", parse_time)?,
+            limit: query.take_value("limit", str::parse)?.unwrap_or(DEFAULT_ROW_LIMIT),
+        }),
         ("GET", ["audit", "verification"]) => AdminRequest::VerifyAudit,
         ("GET", ["identities"]) => AdminRequest::List {
             kind: query.take_value("kind", |text| <Kind as clap::ValueEnum>::from_str(text, false))?,
@@ -103,8 +120,8 @@ pub fn parse_request(method: &Method, target: &str, body: &[u8]) -> Result<Admin
         (method, ["identities", name, rest @ ..]) => parse_identity_request(method, parse_name(name)?, rest, body)?,
         (
             _,
-            ["status" | "nodes" | "services" | "sessions" | "devices" | "audit" | "identities"]
-            | ["audit", "verification"],
+            ["status" | "nodes" | "services" | "sessions" | "devices" | "access" | "audit" | "identities"]
+            | ["audit", "search" | "verification"],
         ) => {
             return Err(RouteError::MethodNotAllowed("GET"));
         }
@@ -132,6 +149,7 @@ fn parse_identity_request(
     Ok(match (method, segments) {
         ("GET", []) => AdminRequest::GetIdentity { name },
         ("DELETE", []) => AdminRequest::Revoke { names: vec![name], allow_unknown: false },
+        ("GET", ["details"]) => AdminRequest::ShowUser { name },
         ("GET", ["devices"]) => AdminRequest::ListDevices { name: Some(name) },
         ("DELETE", ["devices", device]) => AdminRequest::RevokeDevice { name, device: parse_name(device)? },
         ("PUT", ["groups"]) => AdminRequest::SetGroups { name, groups: parse_body::<GroupsBody>(body)?.groups },
@@ -142,7 +160,7 @@ fn parse_identity_request(
         },
         ("DELETE", ["grants", group]) => AdminRequest::SetGrant { name, group: parse_name(group)?, duration: None },
         (_, []) => return Err(RouteError::MethodNotAllowed("GET, DELETE")),
-        (_, ["devices"]) => return Err(RouteError::MethodNotAllowed("GET")),
+        (_, ["details" | "devices"]) => return Err(RouteError::MethodNotAllowed("GET")),
         (_, ["devices", _]) => return Err(RouteError::MethodNotAllowed("DELETE")),
         (_, ["groups"]) => return Err(RouteError::MethodNotAllowed("PUT")),
         (_, ["grants", _]) => return Err(RouteError::MethodNotAllowed("PUT, DELETE")),

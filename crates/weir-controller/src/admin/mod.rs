@@ -8,6 +8,7 @@ mod authentication;
 mod authorization;
 mod certificate;
 mod command;
+pub mod console;
 mod credential;
 mod execution;
 mod handler;

@@ -45,6 +45,7 @@ impl Controller {
                 AdminReply::Accesses { rows, is_truncated }
             }
             AdminRequest::ShowUser { name } => AdminReply::User(Box::new(self.describe_user(name).await?)),
+            AdminRequest::SearchAudit(filter) => AdminReply::Audit(self.search_audit_entries(filter).await?),
             AdminRequest::VerifyAudit => AdminReply::AuditVerification(self.verify_audit_log().await?),
             AdminRequest::GetAudit { name, limit } => {
                 AdminReply::Audit(self.load_audit_entries(name.as_ref(), *limit).await?)

@@ -6,6 +6,7 @@ mod admin_files;
 mod audit;
 mod client_defaults;
 mod confidentiality;
+mod console;
 mod database;
 mod database_link;
 mod database_traffic;

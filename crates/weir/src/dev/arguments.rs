@@ -13,10 +13,11 @@ use crate::config::value::HostPort;
 /// The tables that every role reads.
 const SHARED_TABLES: [&str; 2] = ["log", "dialer"];
 /// `network.json` reports these, or the nodes find each other by them.
-const RESERVED_KEYS: [[&str; 2]; 7] = [
+const RESERVED_KEYS: [[&str; 2]; 8] = [
     ["log", "file"],
     ["relay", "listen"],
     ["controller", "listen"],
+    ["controller", "console_listen"],
     ["client", "socks"],
     ["client", "http"],
     ["client", "control"],

@@ -57,8 +57,10 @@ pub async fn run_network(args: DevArgs) -> Result<()> {
     let is_demo = demo_listener.is_some();
     let run_nodes = async {
         let started_at = Instant::now();
+        let console_link = provision::create_network(&plan).await?;
         start_network(&plan, &mut children).await?;
         print_text(&format_summary(&plan, is_demo, started_at));
+        print_text(&format!("\nOpen the web console:\n  {console_link}\n"));
         loop {
             let (name, status) = children.wait_for_exit().await;
             print_text(&format!("{name} has ended ({status}). Its `command` in {NETWORK_FILE} restarts it.\n"));
@@ -102,7 +104,6 @@ fn claim_directory(directory: &Path) -> Result<File> {
 }
 
 async fn start_network(plan: &Plan, children: &mut Children) -> Result<()> {
-    provision::create_network(plan).await?;
     // A node that dialed before its peer listens would wait out a retry delay.
     for role in [NodeRole::Controller, NodeRole::Relay, NodeRole::Connector, NodeRole::Client] {
         for node in plan.select_nodes(role) {

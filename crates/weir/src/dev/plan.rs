@@ -150,7 +150,10 @@ impl Plan {
         let metrics = self.ports.reserve_address()?;
         let mut listen = None;
         let role_settings = match role {
-            NodeRole::Controller => toml! { listen = (listen.insert(self.ports.reserve_address()?).to_string()) },
+            NodeRole::Controller => toml! {
+                listen = (listen.insert(self.ports.reserve_address()?).to_string())
+                console_listen = (self.ports.reserve_address()?.to_string())
+            },
             // The relays share this machine, so each has one worker.
             NodeRole::Relay => toml! {
                 workers = 1
@@ -225,6 +228,11 @@ impl Plan {
         self.get_controller().config.with_file_name("topology.toml")
     }
 
+    /// Returns the file with the console's login link, which only its owner can read, unlike `network.json`.
+    pub fn get_console_link_path(&self) -> PathBuf {
+        self.get_controller().config.with_file_name("console-link")
+    }
+
     /// Returns the contents of `network.json`.
     pub fn describe_network(&self, get_pid: impl Fn(&Node) -> Option<u32>) -> serde_json::Value {
         let describe_node = |node| {
@@ -240,6 +248,7 @@ impl Plan {
             "services": self.services.iter().map(describe_service).collect::<BTreeMap<_, _>>(),
             "admin_config": self.get_controller().config,
             "topology": self.get_topology_path(),
+            "console_link_file": self.get_console_link_path(),
             "nodes": self.nodes.iter().map(describe_node).collect::<Vec<_>>(),
         })
     }

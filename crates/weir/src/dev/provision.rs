@@ -4,8 +4,11 @@ use std::fs;
 
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use weir_controller::{Controller, MintRequest, admin::AdminCredential};
-use weir_directory::Identity;
+use weir_controller::{
+    Controller, MintRequest,
+    admin::{AdminCredential, api::AdminRole},
+};
+use weir_directory::{Identity, write_private_file};
 
 use super::plan::{GROUP, Node, NodeRole, Plan};
 use crate::config::Config;
@@ -13,7 +16,8 @@ use crate::config::Config;
 /// Each state file is synced to disk, and concurrent syncs share a journal commit.
 const CONCURRENT_WRITE_COUNT: usize = 32;
 
-pub async fn create_network(plan: &Plan) -> Result<()> {
+/// Returns the console's login link.
+pub async fn create_network(plan: &Plan) -> Result<String> {
     for node in &plan.nodes {
         fs::create_dir_all(node.get_state_directory().path())
             .and_then(|()| fs::write(&node.config, node.settings.to_string()))
@@ -27,6 +31,8 @@ pub async fn create_network(plan: &Plan) -> Result<()> {
     let topology = plan.format_topology()?;
     fs::write(plan.get_topology_path(), &topology)?;
     controller.apply_topology(&topology).await?;
+    let console_link = controller.create_console_link("console".parse()?, AdminRole::HelpDesk).await?;
+    write_private_file(&plan.get_console_link_path(), format!("{console_link}\n").as_bytes())?;
 
     let nodes = &plan.nodes[1..];
     let create_request = |node: &Node| {
@@ -45,5 +51,9 @@ pub async fn create_network(plan: &Plan) -> Result<()> {
         };
         Ok(tokio::task::spawn_blocking(write_files).await??)
     };
-    stream::iter(nodes.iter().zip(identities)).map(Ok).try_for_each_concurrent(CONCURRENT_WRITE_COUNT, save_state).await
+    stream::iter(nodes.iter().zip(identities))
+        .map(Ok)
+        .try_for_each_concurrent(CONCURRENT_WRITE_COUNT, save_state)
+        .await?;
+    Ok(console_link)
 }

@@ -1,5 +1,6 @@
 //! A network in a temporary directory, with controllers that can be stopped and restored.
 
+pub mod console;
 pub mod postgresql;
 
 use std::{

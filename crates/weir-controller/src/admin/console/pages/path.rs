@@ -1,0 +1,117 @@
+//! A technician's sessions, each with its path and the client's verdict on it.
+
+use maud::{Html, html};
+use weir_directory::{
+    Name,
+    diagnosis::{Bottleneck, PathDiagnosis},
+};
+use weir_enrollment::get_unix_seconds;
+
+use super::View;
+use crate::admin::{
+    api::{NodeEntry, NodeHealth, PathEntry, SessionEntry, UserDetails},
+    console::html::*,
+};
+
+/// Seconds after which a verdict is still shown, but no longer marked on the session's present path.
+const MAX_MARKED_AGE: u64 = 120;
+
+impl View<'_> {
+    pub(super) fn render_paths(&self, details: &UserDetails, nodes: &[NodeEntry]) -> Html {
+        let UserDetails { identity, sessions, paths, .. } = details;
+        let now = get_unix_seconds();
+        let mut sites: Vec<_> = sessions.iter().map(|session| session.site.as_str()).collect();
+        sites.sort_unstable();
+        sites.dedup();
+        for path in paths {
+            if !sites.contains(&path.site.as_str()) {
+                sites.push(&path.site);
+            }
+        }
+        html! {
+            @if sites.is_empty() { p .empty { "No connector reports a session, and no transfer has been measured." } }
+            @for site in sites {
+                @let site_paths: Vec<_> = paths.iter().filter(|path| path.site == site).collect();
+                // A session does not name its device, so only a sole device's verdict is marked on its path.
+                @let current = site_paths.first().filter(|it| site_paths.len() == 1 && now < it.measured_at + MAX_MARKED_AGE);
+                .session {
+                    @for session in sessions.iter().filter(|session| session.site.as_str() == site) {
+                        (render_session(session, nodes, current.map(|path| &path.diagnosis)))
+                    }
+                    @if sessions.iter().all(|session| session.site.as_str() != site) {
+                        .title { h3 { "Site " (site) } small { "No session now" } }
+                    }
+                    @for path in &site_paths { (self.render_verdict(&identity.name, path)) }
+                    @if site_paths.is_empty() { small { "No transfer has lasted long enough to tell what limits it." } }
+                }
+            }
+        }
+    }
+
+    fn render_verdict(&self, user: &Name, path: &PathEntry) -> Html {
+        let device = self.find_device_name(user, &path.device).map_or(path.device.as_str(), Name::as_str);
+        let is_network_limit = Bottleneck::SEGMENTS[..3].iter().any(|segment| is_limit(&path.diagnosis, *segment));
+        let verdict = html! {
+            strong { (path.verdict) } br;
+            small { "Measured " (render_age(Some(path.measured_at))) " by the device " (device) }
+        };
+        let render_row = |[direction, segment, numbers @ ..]: [String; 6]| {
+            html! {
+                td { (direction) }
+                td .limit[segment.ends_with("(limit)")] { (segment) }
+                @for number in numbers { td .number { (number) } }
+            }
+        };
+        let titles = ["Direction", "Segment", "#Rate", "#Loss", "#Queue", "#Backlog"];
+        html! {
+            (render_notice(if is_network_limit { Tone::Warning } else { Tone::Neutral }, verdict))
+            (render_table(&titles, path.diagnosis.format_rows().into_iter().map(render_row), ""))
+        }
+    }
+}
+
+fn is_limit(diagnosis: &PathDiagnosis, segment: Bottleneck) -> bool {
+    [diagnosis.download, diagnosis.upload].iter().any(|direction| direction.bottleneck == segment)
+}
+
+fn render_session(session: &SessionEntry, nodes: &[NodeEntry], diagnosis: Option<&PathDiagnosis>) -> Html {
+    let render_node = |name: &Name| {
+        let node = nodes.iter().find(|node| node.name == *name);
+        html! {
+            li .node .warning[node.is_none_or(|node| node.health != NodeHealth::Ok)] {
+                (render_node_link(name))
+                @if let Some(node) = node {
+                    small {
+                        (node.location) " · "
+                        @match node.load_percent.filter(|_| node.health == NodeHealth::Ok) {
+                            Some(percent) => { (percent) "% load" }
+                            None => (render_state(node.health)),
+                        }
+                    }
+                }
+            }
+        }
+    };
+    let render_hop = |segment: Bottleneck| {
+        let is_limit = diagnosis.is_some_and(|diagnosis| is_limit(diagnosis, segment));
+        html! { li .link .warning[is_limit] { span {} span { (segment.get_label()) @if is_limit { " (limit)" } } } }
+    };
+    html! {
+        .title {
+            h3 { "Site " (session.site) }
+            small {
+                "Round trip " strong { (format_delay(session.rtt_ms)) } " · "
+                (format_quantity(session.stream_count, "stream")) " · reported " (render_age(Some(session.reported_at)))
+            }
+        }
+        ol .path aria-label="Path" {
+            li .node { strong { "Client" } small { "technician" } }
+            @for (index, relay) in session.relays.iter().enumerate() {
+                (render_hop(if index == 0 { Bottleneck::AccessLink } else { Bottleneck::Relays }))
+                (render_node(relay))
+            }
+            (render_hop(Bottleneck::SiteUplink))
+            (render_node(&session.connector))
+        }
+    }
+}
