@@ -1,6 +1,6 @@
 //! What the log holds about one name: a user with devices, a relay, a connector or an admin.
 
-use std::sync::Arc;
+use std::{fmt, sync::Arc};
 
 use clap::ValueEnum;
 use imbl::{OrdMap, ordmap::DiffItem};
@@ -97,6 +97,33 @@ pub(crate) struct Account {
     pub version: u64,
     /// Of the log entry that last revoked the account, or 0.
     pub revocation_version: u64,
+    /// See [`AppendedFields`].
+    #[serde(skip)]
+    pub provider: Option<Box<ProviderLink>>,
+}
+
+/// What the identity provider knows a technician by.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ProviderLink {
+    /// Who may sign in as the technician.
+    pub subject: Option<Arc<Subject>>,
+    /// The ids of the technician's SCIM user and of its SCIM groups.
+    pub scim_id: Option<u64>,
+    pub scim_groups: Vec<u64>,
+    /// The account's `revocation_version` when the provider deactivated it. The provider can undo only that one.
+    pub deactivation_version: u64,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Subject {
+    pub id: String,
+    pub issuer: String,
+}
+
+impl fmt::Display for Subject {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:?} of {}", self.id, self.issuer)
+    }
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -118,6 +145,9 @@ pub(crate) struct Device {
     /// These two are of the newest credential that the log records. Renewals of unexpired credentials are not logged.
     pub key_index: u32,
     pub expires_at: UnixSeconds,
+    /// It has enrolled through the identity provider, which must confirm each renewal. See [`AppendedFields`].
+    #[serde(skip)]
+    pub is_signed_in: bool,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -147,15 +177,24 @@ pub(crate) struct Invitation {
 pub(crate) struct AppendedFields {
     /// For each invitation.
     issuers: Vec<Vec<(Name, u64)>>,
+    /// For each device.
+    is_signed_in: Vec<bool>,
+    provider: Option<Box<ProviderLink>>,
 }
 
 impl AppendedFields {
     pub fn extract(account: &Account) -> Self {
-        Self { issuers: account.invitations.iter().map(|it| it.issuers.clone()).collect() }
+        Self {
+            issuers: account.invitations.iter().map(|it| it.issuers.clone()).collect(),
+            is_signed_in: account.devices.iter().map(|it| it.is_signed_in).collect(),
+            provider: account.provider.clone(),
+        }
     }
 
     pub fn insert_into(self, account: &mut Account) {
         account.invitations.iter_mut().zip(self.issuers).for_each(|(it, issuers)| it.issuers = issuers);
+        account.devices.iter_mut().zip(self.is_signed_in).for_each(|(it, flag)| it.is_signed_in = flag);
+        account.provider = self.provider;
     }
 }
 
@@ -172,7 +211,16 @@ impl Account {
             invitations: Vec::new(),
             version: 0,
             revocation_version: 0,
+            provider: None,
         }
+    }
+
+    pub fn get_subject(&self) -> Option<&Subject> {
+        self.provider.as_ref()?.subject.as_deref()
+    }
+
+    pub fn get_scim_id(&self) -> Option<u64> {
+        self.provider.as_ref()?.scim_id
     }
 
     pub fn get_active_kind(&self) -> Option<Kind> {
@@ -230,7 +278,15 @@ impl Device {
 
     /// Creates a device that only a directory shows.
     pub fn create_unrecorded(generation: u64, keys: Option<PublicKeys>) -> Self {
-        Self { name: Self::get_default_name(), generation, keys, token_hash: None, key_index: 0, expires_at: 0 }
+        Self {
+            name: Self::get_default_name(),
+            generation,
+            keys,
+            token_hash: None,
+            key_index: 0,
+            expires_at: 0,
+            is_signed_in: false,
+        }
     }
 }
 
@@ -239,4 +295,17 @@ pub(crate) fn list_changed_names(before: &Accounts, after: &Accounts) -> Vec<Nam
         DiffItem::Add(name, _) | DiffItem::Remove(name, _) | DiffItem::Update { new: (name, _), .. } => name.clone(),
     };
     before.diff(after).map(get_name).collect()
+}
+
+/// Converts a provider's name: each run of characters that a name cannot have becomes a hyphen, except at either end.
+pub(crate) fn convert_to_name(text: &str) -> Option<Name> {
+    let parts = text.split(|character: char| !character.is_ascii_alphanumeric() && !"-_.@+'".contains(character));
+    parts.filter(|part| !part.is_empty()).collect::<Vec<_>>().join("-").parse().ok()
+}
+
+/// Returns `name`, with the lowest numeric suffix that avoids `is_taken` if it needs one.
+pub(crate) fn find_free_name(name: &Name, is_taken: impl Fn(&Name) -> bool) -> Name {
+    let add_suffix = |number: u32| format!("{name:.56}-{number}").parse().expect("a name with a suffix is a name");
+    let mut candidates = std::iter::once(name.clone()).chain((2..).map(add_suffix));
+    candidates.find(|candidate| !is_taken(candidate)).expect("the candidates outnumber the names in use")
 }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use sqlx::sqlite::SqliteConnectOptions;
 use url::Url;
 
-use crate::{error::Error, postgresql::url::PostgreSqlUrl};
+use crate::{error::Error, oidc::OidcConfig, postgresql::url::PostgreSqlUrl};
 
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);
 /// Keeps every expiry time within the range of the database's integers and of date formatting.
@@ -48,6 +48,8 @@ pub struct ControllerConfig {
     #[serde(with = "humantime_serde")]
     pub access_retention: Duration,
     pub max_access_records: std::num::NonZeroU64,
+    /// The identity provider of `weir login`.
+    pub oidc: Option<OidcConfig>,
 }
 
 pub(crate) enum DatabaseLocation {
@@ -72,6 +74,7 @@ impl Default for ControllerConfig {
             catch_up_period: Duration::from_secs(3),
             access_retention: 90 * DAY,
             max_access_records: const { std::num::NonZeroU64::new(50_000_000).unwrap() },
+            oidc: None,
         }
     }
 }
@@ -96,10 +99,20 @@ impl ControllerConfig {
                  machines, set controller.certificate_file"
             )));
         }
+        if let Some(oidc) = &self.oidc {
+            let result = oidc.validate().and(check_lifetime("credential_lifetime", oidc.credential_lifetime));
+            result.map_err(|message| Error::InvalidConfig(format!("controller.oidc.{message}")))?;
+        }
         match self.get_postgresql_url() {
             Some(url) => PostgreSqlUrl::check_syntax(url).map_err(describe_invalid_database),
             None => self.check_database_url(),
         }
+    }
+
+    /// `is_signed_in` is true for a device that has enrolled through the identity provider.
+    pub(crate) fn get_credential_lifetime(&self, is_signed_in: bool) -> Duration {
+        let oidc = self.oidc.as_ref().filter(|_| is_signed_in);
+        oidc.map_or(self.credential_lifetime, |oidc| oidc.credential_lifetime.min(self.credential_lifetime))
     }
 
     /// Checks `database` together with this process's `PG*` variables and libpq's default files.

@@ -38,6 +38,7 @@ pub(crate) struct NewDevice<'a> {
     pub keys: PublicKeys,
     /// Older credentials of the account may exist, even if the log lists none.
     pub is_replacement: bool,
+    pub is_signed_in: bool,
 }
 
 impl Controller {
@@ -64,6 +65,7 @@ impl Controller {
                     generation,
                     keys: *keys,
                     is_replacement: false,
+                    is_signed_in: false,
                 };
                 transaction.add_device(name, device);
                 Ok(transaction.create_credential(name, generation)?)
@@ -171,7 +173,15 @@ impl Transaction<'_> {
         let generation = self.create_generation(name);
         self.add_device(
             name,
-            NewDevice { kind, groups, name: device.as_ref(), generation, keys: *keys, is_replacement },
+            NewDevice {
+                kind,
+                groups,
+                name: device.as_ref(),
+                generation,
+                keys: *keys,
+                is_replacement,
+                is_signed_in: false,
+            },
         );
         let account = Arc::make_mut(self.accounts.get_mut(name).expect("the account has just got a device"));
         for invitation in account.invitations.iter_mut().filter(|it| it.secret_hash == secret_hash) {
@@ -182,13 +192,14 @@ impl Transaction<'_> {
 
     /// A name's first enrollment leaves the directory unchanged, unless it is a node's.
     pub fn add_device(&mut self, name: &Name, device: NewDevice<'_>) {
-        let NewDevice { kind, groups, name: device_name, generation, keys, is_replacement } = device;
+        let NewDevice { kind, groups, name: device_name, generation, keys, is_replacement, is_signed_in } = device;
         let mut account = self.get_account(name).cloned().unwrap_or_else(|| Account::new(kind));
         let is_replaced = |device: &mut Device| device_name.is_none_or(|name| device.name == *name);
         let replaced: Vec<_> = account.devices.extract_if(.., is_replaced).map(|it| it.generation).collect();
         account.invitations.retain(|it| it.used_generation.is_none_or(|used| !replaced.contains(&used)));
         let (is_alone, has_new_groups) =
             (account.devices.is_empty(), groups.as_ref().is_some_and(|groups| *groups != account.groups));
+        account.provider.take_if(|_| kind != Kind::Technician);
         (account.kind, account.is_revoked) = (kind, false);
         if let Some(groups) = groups {
             (account.groups, account.groups_version) = (groups, self.entry.version);
@@ -199,7 +210,8 @@ impl Transaction<'_> {
             keys: Some(keys),
             token_hash: None,
             key_index: self.authority.chain().newest_index(),
-            expires_at: self.now + self.config.credential_lifetime.as_secs(),
+            expires_at: self.now + self.config.get_credential_lifetime(is_signed_in).as_secs(),
+            is_signed_in,
         });
         let entry = self.contents.identities.get(name.as_str());
         let has_predecessor = !replaced.is_empty() || (is_alone && entry.is_some_and(|it| it.minimum_generation > 0));
@@ -243,16 +255,17 @@ impl Transaction<'_> {
         Ok(credential)
     }
 
-    fn create_credential(&self, name: &Name, generation: u64) -> Result<Credential, Refusal> {
+    pub fn create_credential(&self, name: &Name, generation: u64) -> Result<Credential, Refusal> {
         let account = self.get_account(name).ok_or(AdmissionError::NotListed)?;
+        let device = account.find_device(generation).ok_or(AdmissionError::NotListed)?;
         Ok(Credential {
             name: name.clone(),
             role: account.kind.to_role().ok_or(AdmissionError::WrongRole)?,
-            keys: account.find_device(generation).and_then(|device| device.keys).ok_or(AdmissionError::NotListed)?,
+            keys: device.keys.ok_or(AdmissionError::NotListed)?,
             groups: account.get_effective_groups(),
             generation,
             issued_at: self.now,
-            expires_at: self.now + self.config.credential_lifetime.as_secs(),
+            expires_at: self.now + self.config.get_credential_lifetime(device.is_signed_in).as_secs(),
         })
     }
 }

@@ -17,6 +17,7 @@ use crate::{
     contacts::{Contact, Contacts, save_contacts},
     controller::{CONTROLLER_ACTOR, Controller},
     error::Error,
+    oidc::{Admission, Confirmation},
     snapshot::Snapshot,
     transaction::{Transaction, WriteMode},
 };
@@ -32,7 +33,8 @@ const PROVISIONAL_LIFETIME: Duration = Duration::from_secs(3600);
 pub(crate) enum CredentialRequest {
     Enrollment(EnrollRequest),
     /// The credential has a valid signature, and the caller holds its key.
-    Renewal(SignedCredential),
+    Renewal(SignedCredential, Option<Confirmation>),
+    Login(Box<Admission>),
 }
 
 struct Waiter {
@@ -60,7 +62,7 @@ impl EnrollmentQueue {
         held_version: u64,
         version: Option<Name>,
     ) -> Result<Grant, Error> {
-        let is_enrollment = matches!(request, CredentialRequest::Enrollment(_));
+        let is_enrollment = !matches!(request, CredentialRequest::Renewal(..));
         let (mut credential, snapshot) = self.submit_request(controller, request, version).await?;
         let (name, role) = (&credential.name, credential.role);
         if is_enrollment {
@@ -79,6 +81,7 @@ impl EnrollmentQueue {
             chain: snapshot.authority.chain().clone(),
             controllers: snapshot.authority.controllers.clone(),
             directory: is_behind.then(|| self.get_update(&snapshot.directory, held_version, role.into())),
+            sealed_session: None,
         })
     }
 
@@ -155,10 +158,17 @@ impl Transaction<'_> {
                 self.actor = request.name.to_string();
                 self.redeem_token(request)
             }
-            CredentialRequest::Renewal(signed) => {
-                self.actor = signed.credential.name.to_string();
+            CredentialRequest::Renewal(signed, confirmation) => {
+                let Credential { name, generation, .. } = &*signed.credential;
+                self.actor = name.to_string();
+                let device = self.get_account(name).and_then(|account| account.find_device(*generation));
+                if device.is_some_and(|device| device.is_signed_in) {
+                    // Without a confirmation, the device was unknown when its request arrived.
+                    self.apply_confirmation(name, confirmation.as_ref().ok_or(Refusal::Unavailable)?)?;
+                }
                 self.renew_credential(signed)
             }
+            CredentialRequest::Login(admission) => self.admit_login(admission),
         }
     }
 }

@@ -65,6 +65,8 @@ pub struct IdentitySummary {
     pub device_count: usize,
     pub role: Option<AdminRole>,
     pub grants: Vec<GrantSummary>,
+    /// The user of the identity provider who signs in as this technician.
+    pub subject: Option<String>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -159,6 +161,7 @@ impl Inventory {
             device_count: account.devices.len(),
             role: account.role,
             grants: account.grants.iter().filter_map(summarize_grant).collect(),
+            subject: account.get_subject().map(|subject| subject.id.clone()),
         }
     }
 

@@ -74,6 +74,7 @@ pub(crate) async fn load_earlier_state(connection: &mut AnyConnection, key_file:
             generation: get_unsigned(&row, "generation")?,
             keys: Some(get_encoded(&row, "public_keys")?),
             token_hash: None,
+            is_signed_in: false,
             key_index: get_unsigned(&row, "key_index")? as u32,
             expires_at: get_unsigned(&row, "expires_at")?,
         });

@@ -14,6 +14,7 @@ use crate::error::Error;
 
 pub(crate) const FILE_NAME: &str = "network-key";
 const LOG_KEY_CONTEXT: &[u8] = b"weir/3 log";
+const SESSION_KEY_CONTEXT: &[u8] = b"weir/3 login session";
 /// Starts the storage key of a network that never ran 0.1.0, and leaves 192 random bits.
 const AUDIT_TAG_MARKER: &[u8] = b"auditing";
 
@@ -70,6 +71,15 @@ impl KeyFile {
             0 => Error::WrongNetwork,
             sequence => Error::InvalidLog { sequence: sequence + 1, cause: "has been edited" },
         })
+    }
+
+    /// `device` identifies the only device for which the result opens.
+    pub fn seal_session(&self, device: &[u8], session: Vec<u8>) -> Vec<u8> {
+        seal_bytes(&self.derive_secret(SESSION_KEY_CONTEXT), device, session)
+    }
+
+    pub fn open_session(&self, device: &[u8], sealed: &[u8]) -> Option<Vec<u8>> {
+        open_bytes(&self.derive_secret(SESSION_KEY_CONTEXT), device, sealed)
     }
 
     /// Returns whether the network is known to have no audit entry without a tag.

@@ -17,13 +17,14 @@ use weir_directory::{AdmissionError, Endorsement, Name, Role, Signed, SignedCred
 use weir_enrollment::{
     accept_caller,
     api::{
-        ACCESS_PATH, ENDORSE_PATH, ENROLL_PATH, EnrollRequest, FETCH_PATH, FetchReply, Grant, MAX_POLL_WAIT, POLL_PATH,
-        PollReply, PollRequest, RENEW_PATH, REPORT_INTERVAL, REPORT_PATH, Refusal, USER_AGENT_PREFIX,
+        ACCESS_PATH, DEVICE_AUTHORIZATION_PATH, ENDORSE_PATH, ENROLL_PATH, EnrollRequest, FETCH_PATH, FetchReply,
+        Grant, LOGIN_PATH, LOGIN_SETTINGS_PATH, LoginReply, LoginRequest, MAX_POLL_WAIT, POLL_PATH, PollReply,
+        PollRequest, RENEW_PATH, REPORT_INTERVAL, REPORT_PATH, Refusal, RenewRequest, USER_AGENT_PREFIX,
         decode_authorization, has_heartbeats,
     },
     get_unix_seconds,
 };
-use weir_transport::{HandshakePermit, HttpsStream, Incoming, Listener, ListenerConfig};
+use weir_transport::{Dialer, DialerConfig, HandshakePermit, HttpsStream, Incoming, Listener, ListenerConfig};
 
 use crate::{
     admin::{
@@ -39,9 +40,12 @@ use crate::{
     http_connection::{Request, serve_request},
     maintenance::Maintenance,
     metrics::Metrics,
+    oidc::Logins,
 };
 
 const MAX_ENROLL_REQUEST_SIZE: usize = 1024;
+/// A provider's codes and refresh tokens take a few kilobytes.
+const MAX_LOGIN_REQUEST_SIZE: usize = 32 << 10;
 const MAX_AUTHENTICATED_REQUEST_SIZE: usize = 256 << 20;
 /// About 400,000 sessions at one connector.
 const MAX_REPORT_SIZE: usize = 32 << 20;
@@ -67,6 +71,7 @@ pub struct Server {
     controller: Arc<Controller>,
     maintenance: Maintenance,
     metrics: Metrics,
+    dialer: Dialer,
 }
 
 impl Server {
@@ -82,13 +87,20 @@ impl Server {
         controller.database.record_backend(&controller.state_directory);
         let maintenance = Maintenance::start(controller.clone(), metrics.clone()).await?;
         let console_listener = ConsoleListener::bind(controller.config.console_listen).await;
+        let dialer = Dialer::new(&DialerConfig::default()).expect("the default configuration is valid");
         Ok(Self {
             listener: Listener::bind(listener_config).await?,
             console_listener,
             controller,
             maintenance,
             metrics,
+            dialer,
         })
+    }
+
+    /// Sets how the identity provider is reached. The default is without a proxy.
+    pub fn with_dialer(self, dialer: Dialer) -> Self {
+        Self { dialer, ..self }
     }
 
     pub fn local_address(&self) -> SocketAddr {
@@ -98,10 +110,13 @@ impl Server {
     /// Requests in progress at shutdown are dropped: each has either committed or rolled back, and callers retry.
     pub async fn serve(self, shutdown: impl Future<Output = ()>) {
         tracing::info!(event = "controller_started", address = %self.local_address());
-        let Self { listener, console_listener, controller, maintenance, metrics } = self;
+        let Self { listener, console_listener, controller, maintenance, metrics, dialer } = self;
+        let logins =
+            controller.config.oidc.clone().map(|config| Arc::new(Logins::new(controller.clone(), config, dialer)));
         let shared = Arc::new(Shared {
             controller: controller.clone(),
             metrics,
+            logins,
             enrollments: Default::default(),
             renewals: Default::default(),
             checks: Default::default(),
@@ -131,6 +146,7 @@ impl Server {
 struct Shared {
     controller: Arc<Controller>,
     metrics: Metrics,
+    logins: Option<Arc<Logins>>,
     enrollments: EnrollmentQueue,
     renewals: EnrollmentQueue,
     checks: CheckSchedule,
@@ -196,6 +212,15 @@ impl Caller<'_> {
         match request.uri().path() {
             ENROLL_PATH => self.respond("enroll", NODE_REQUEST_TIMEOUT, self.handle_enroll(request)).await,
             RENEW_PATH => self.respond("renew", NODE_REQUEST_TIMEOUT, self.handle_renew(request)).await,
+            LOGIN_SETTINGS_PATH => {
+                self.respond("login", NODE_REQUEST_TIMEOUT, async { Ok(self.get_logins()?.get_settings().await?) })
+                    .await
+            }
+            DEVICE_AUTHORIZATION_PATH => {
+                self.respond("login", NODE_REQUEST_TIMEOUT, async { Ok(self.get_logins()?.authorize_device().await?) })
+                    .await
+            }
+            LOGIN_PATH => self.respond("login", NODE_REQUEST_TIMEOUT, self.handle_login(request)).await,
             POLL_PATH => self.respond("poll", MAX_POLL_WAIT + NODE_REQUEST_TIMEOUT, self.handle_poll(request)).await,
             FETCH_PATH => self.respond("fetch", NODE_REQUEST_TIMEOUT, self.handle_fetch(request)).await,
             ENDORSE_PATH => self.respond("endorse", NODE_REQUEST_TIMEOUT, self.handle_endorse(request)).await,
@@ -256,14 +281,49 @@ impl Caller<'_> {
         self.shared.enrollments.issue_grant(self.controller, CredentialRequest::Enrollment(request), 0, version).await
     }
 
+    fn get_logins(&self) -> Result<&Arc<Logins>, Refusal> {
+        let message = "this network has no identity provider; ask its admin for a token, and run `weir enroll`";
+        self.shared.logins.as_ref().ok_or_else(|| refuse_input(None, message))
+    }
+
+    async fn handle_login(&self, request: Request) -> Result<LoginReply, Error> {
+        let (logins, version) = (self.get_logins()?, read_version(&request));
+        let request: LoginRequest = read_body(request, MAX_LOGIN_REQUEST_SIZE).await?;
+        if request.keys.signing != self.tls_key {
+            return Err(AdmissionError::KeyMismatch.into());
+        }
+        // The provider accepts a code only once, so a replica that cannot enroll must leave it to another.
+        self.controller.wait_for_startup().await?;
+        self.controller.refresh_snapshot().await?;
+        let (admission, session) = match logins.redeem_proof(request).await? {
+            Ok(login) => login,
+            Err(reply) => return Ok(reply),
+        };
+        self.permit.release();
+        let request = CredentialRequest::Login(admission.into());
+        let grant = self.shared.enrollments.issue_grant(self.controller, request, 0, version).await?;
+        let sealed_session = Some(logins.seal_session(&grant.signed_credential.credential, &session));
+        Ok(LoginReply::Granted(Grant { sealed_session, ..grant }.into()))
+    }
+
     async fn handle_renew(&self, request: Request) -> Result<Grant, Error> {
         let (signed, version) = (self.authenticate_node(&request)?, read_version(&request));
-        let held_version = read_body(request, MAX_ENROLL_REQUEST_SIZE).await?;
+        let RenewRequest { held_version, sealed_session } = read_body(request, MAX_LOGIN_REQUEST_SIZE).await?;
         self.controller.check_caught_up()?;
-        self.shared
-            .renewals
-            .issue_grant(self.controller, CredentialRequest::Renewal(signed), held_version, version)
-            .await
+        let is_signed_in = || {
+            let (snapshot, credential) = (self.controller.get_snapshot(), &signed.credential);
+            Some(snapshot.get_account(&credential.name)?.find_device(credential.generation)?.is_signed_in)
+        };
+        if is_signed_in().is_none() {
+            self.controller.refresh_snapshot().await?;
+        }
+        let (confirmation, sealed_session) = match is_signed_in() {
+            Some(true) => Some(self.get_logins()?.confirm_renewal(&signed.credential, sealed_session).await?).unzip(),
+            _ => (None, None),
+        };
+        let request = CredentialRequest::Renewal(signed, confirmation);
+        let grant = self.shared.renewals.issue_grant(self.controller, request, held_version, version).await?;
+        Ok(Grant { sealed_session, ..grant })
     }
 
     async fn handle_fetch(&self, request: Request) -> Result<FetchReply, Error> {

@@ -8,7 +8,7 @@ use weir_directory::{
 };
 
 use crate::{
-    account::{Account, Accounts},
+    account::{Account, Accounts, Subject},
     entry::{AccountRecord, Delivery, LogEntry, Marks, Recovery},
     error::Error,
     key_file::KeyFile,
@@ -36,6 +36,8 @@ pub(crate) struct Snapshot {
     pub group_ids: OrdSet<GroupId>,
     /// When each grant ends, with its account's name.
     pub grant_expiries: OrdSet<(UnixSeconds, Name)>,
+    /// The account that each user of the identity provider signs in to.
+    pub subjects: OrdMap<Arc<Subject>, Name>,
     pub recovery: Option<Arc<Recovery>>,
     pub blocks: Vector<BlockSummary>,
     /// The version and issue time of `directory`, of the recent ones, and of the one before those.
@@ -65,6 +67,7 @@ impl Snapshot {
             known_hashes: OrdMap::new(),
             group_ids: OrdSet::new(),
             grant_expiries: OrdSet::new(),
+            subjects: OrdMap::new(),
             recovery: None,
             blocks: Vector::new(),
             history: Vec::new(),
@@ -154,6 +157,11 @@ impl Snapshot {
                 Some(account) => self.accounts.insert(name.clone(), account.clone()),
                 None => self.accounts.remove(name),
             };
+            let [old_subject, subject] = [&previous, account].map(|it| it.as_ref()?.provider.as_ref()?.subject.clone());
+            if let Some(old_subject) = old_subject.filter(|it| self.subjects.get(it) == Some(name)) {
+                self.subjects.remove(&old_subject);
+            }
+            self.subjects.extend(subject.map(|subject| (subject, name.clone())));
             for grant in previous.iter().flat_map(|it| &it.grants) {
                 self.grant_expiries.remove(&(grant.expires_at, name.clone()));
             }

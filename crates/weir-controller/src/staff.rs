@@ -165,6 +165,8 @@ impl Transaction<'_> {
     }
 
     fn needs_token(&self, account: &Account) -> bool {
-        account.devices.is_empty() && !account.iter_valid_invitations(self.now).any(|it| self.is_delivered(it))
+        account.devices.is_empty()
+            && account.get_subject().is_none()
+            && !account.iter_valid_invitations(self.now).any(|it| self.is_delivered(it))
     }
 }

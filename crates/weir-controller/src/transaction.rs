@@ -1,6 +1,7 @@
 //! A write: changes to a snapshot, which become one entry of the log or have no effect.
 
 use std::{
+    collections::BTreeMap,
     sync::Arc,
     time::{SystemTime, UNIX_EPOCH},
 };
@@ -11,7 +12,7 @@ use weir_directory::{Authority, Contents, LogBlock, LogPosition, Name, Scope, Si
 use weir_enrollment::{api::Refusal, get_unix_seconds};
 
 use crate::{
-    account::{Account, Accounts},
+    account::{Account, Accounts, Subject},
     config::ControllerConfig,
     controller::{Controller, MAX_REQUESTED_DELAY, WriteGuard},
     entry::{AccountRecord, AuditEntry, LogEntry, Marks},
@@ -35,6 +36,8 @@ pub(crate) struct Transaction<'a> {
     pub marks: Marks,
     /// The commit adds the changes of the fields above.
     pub entry: LogEntry,
+    /// What this write adds to [`Snapshot::subjects`].
+    pub new_subjects: BTreeMap<Subject, Name>,
     is_signature_required: bool,
     is_discarded: bool,
 }
@@ -129,6 +132,7 @@ impl<'a> Transaction<'a> {
             accounts: base.accounts.clone(),
             marks: base.marks.clone(),
             entry: LogEntry { version, ..LogEntry::default() },
+            new_subjects: BTreeMap::new(),
             is_signature_required: false,
             is_discarded: false,
         }

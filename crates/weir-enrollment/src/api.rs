@@ -6,18 +6,28 @@
 
 use std::{sync::Arc, time::Duration};
 
-use data_encoding::BASE64;
+use aws_lc_rs::digest::{SHA256, digest};
+use data_encoding::{BASE64, BASE64URL_NOPAD};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use weir_directory::{
-    AdmissionError, KeyChain, LogBlock, LogPosition, Name, NodeReport, PublicKeys, SessionSummary, Signed,
-    SignedCredential, UnixSeconds, Update,
+    AdmissionError, KeyChain, LogBlock, LogPosition, Name, NodeReport, PublicKeys, SessionSummary, Signature, Signed,
+    SignedCredential, UnixSeconds, Update, VerifyingKey,
 };
 
 /// [`EnrollRequest`] to [`Grant`].
 pub const ENROLL_PATH: &str = "/v3/enroll";
-/// `()` to [`Grant`], without a directory.
-/// The request's body is the version of the cached directory, or 0.
+/// [`RenewRequest`] to [`Grant`].
 pub const RENEW_PATH: &str = "/v3/renew";
+/// `()` to [`LoginSettings`].
+pub const LOGIN_SETTINGS_PATH: &str = "/v3/login-settings";
+/// `()` to [`DeviceAuthorization`].
+pub const DEVICE_AUTHORIZATION_PATH: &str = "/v3/device-authorization";
+/// [`LoginRequest`] to [`LoginReply`].
+pub const LOGIN_PATH: &str = "/v3/login";
+/// Ordinary HTTPS gets the JSON of a [`NetworkDocument`] here.
+pub const NETWORK_DOCUMENT_PATH: &str = "/.well-known/weir";
+/// A device's previous key signs its next [`PublicKeys`] in this context.
+pub const SUCCESSOR_CONTEXT: &str = "weir/3 successor";
 /// [`PollRequest`] to [`PollReply`].
 pub const POLL_PATH: &str = "/v3/directory";
 /// [`FetchRequest`] to [`FetchReply`].
@@ -58,6 +68,85 @@ pub struct Grant {
     pub controllers: Vec<String>,
     /// After an enrollment, the whole directory. After a client's renewal, what the client lacks of it.
     pub directory: Option<Arc<Update>>,
+    /// The encrypted refresh token of a device that has signed in, for its next [`RenewRequest`].
+    pub sealed_session: Option<Vec<u8>>,
+}
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct RenewRequest {
+    /// Of the cached directory, or 0.
+    pub held_version: u64,
+    pub sealed_session: Option<Vec<u8>>,
+}
+
+/// What a token tells a new node, without the secret.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct NetworkDocument {
+    /// `HOST:PORT` of each controller.
+    pub controllers: Vec<String>,
+    /// One of the network's signing keys, in Base64.
+    pub key: String,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct LoginSettings {
+    /// It lacks the parameters that differ for each login.
+    pub authorization_url: String,
+    /// A loopback URL. Without a port, any is allowed.
+    pub redirect_uri: String,
+    pub has_device_flow: bool,
+}
+
+/// The provider's answer in RFC 8628.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct DeviceAuthorization {
+    pub device_code: String,
+    pub user_code: String,
+    /// Google's name for it predates the RFC.
+    #[serde(alias = "verification_url")]
+    pub verification_uri: String,
+    /// These two are in seconds.
+    pub expires_in: u32,
+    pub interval: Option<u32>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct LoginRequest {
+    pub proof: LoginProof,
+    /// The signing key must be the caller's TLS key.
+    pub keys: PublicKeys,
+    /// It gets a suffix if another device of the user has it.
+    pub device: Name,
+    pub predecessor: Option<Predecessor>,
+    /// The login fails if it is another user's.
+    pub expected_name: Option<Name>,
+}
+
+/// The key that the device had, which the login replaces. It has signed the new ones in [`SUCCESSOR_CONTEXT`].
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Predecessor {
+    pub key: VerifyingKey,
+    pub signature: Signature,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum LoginProof {
+    /// The authorization request had the nonce of [`compute_nonce`].
+    Code {
+        code: String,
+        verifier: String,
+        redirect_uri: String,
+    },
+    DeviceCode(String),
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum LoginReply {
+    Granted(Box<Grant>),
+    /// The user has not confirmed the device code yet.
+    Pending,
+    /// The same, and the provider asks for a longer interval.
+    SlowDown,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -170,6 +259,10 @@ pub enum Refusal {
     /// The name or device that the request concerns does not exist.
     #[error("{0}")]
     NotFound(String),
+    #[error("the identity provider cannot be asked: {0}")]
+    ProviderUnavailable(String),
+    #[error("this device must sign in again, because {0}; run `weir login`")]
+    LoginRequired(String),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -181,13 +274,19 @@ pub struct LineError {
 
 impl Refusal {
     pub fn is_transient(&self) -> bool {
-        matches!(self, Self::CatchingUp { .. } | Self::Unavailable)
+        matches!(self, Self::CatchingUp { .. } | Self::Unavailable | Self::ProviderUnavailable(_))
     }
 }
 
 /// Whether the controller sends a [`HEARTBEAT`] every [`HEARTBEAT_INTERVAL`] until it has the reply for `path`.
 pub fn has_heartbeats(path: &str) -> bool {
-    [ENROLL_PATH, RENEW_PATH, FETCH_PATH, ENDORSE_PATH].contains(&path)
+    [ENROLL_PATH, RENEW_PATH, FETCH_PATH, ENDORSE_PATH, LOGIN_SETTINGS_PATH, DEVICE_AUTHORIZATION_PATH, LOGIN_PATH]
+        .contains(&path)
+}
+
+/// Binds an ID token to the keys that it enrolls, so that any replica can check it without a stored state.
+pub fn compute_nonce(keys: &PublicKeys) -> String {
+    BASE64URL_NOPAD.encode(digest(&SHA256, &weir_directory::encode(&("weir/3 login", keys))).as_ref())
 }
 
 pub fn encode_authorization(credential: &impl Serialize) -> String {

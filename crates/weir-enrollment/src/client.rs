@@ -4,10 +4,19 @@ use std::time::Duration;
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use http_body_util::{BodyExt, Full, Limited};
-use hyper::{Request, body::Bytes, client::conn::http1, header};
+use hyper::{
+    Request, Response,
+    body::{Bytes, Incoming},
+    client::conn::http1,
+    header,
+};
 use hyper_util::rt::TokioIo;
 use serde::{Serialize, de::DeserializeOwned};
-use tokio::{sync::Notify, time::Instant};
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    sync::Notify,
+    time::Instant,
+};
 use tokio_rustls::client::TlsStream;
 use weir_directory::{Directory, Identity, KeyChain, SigningKey, VerifyingKey};
 use weir_transport::{Dialer, Socket};
@@ -24,7 +33,7 @@ const DIAL_STAGGER: Duration = Duration::from_millis(250);
 const HEARTBEAT_TIMEOUT: Duration = HEARTBEAT_INTERVAL.saturating_mul(3);
 const MAX_REPLY_SIZE: usize = 1 << 30;
 
-type BoxedError = Box<dyn std::error::Error + Send + Sync>;
+pub(crate) type BoxedError = Box<dyn std::error::Error + Send + Sync>;
 
 #[derive(Clone)]
 pub struct Client<'a> {
@@ -123,8 +132,10 @@ impl<'a> Client<'a> {
         }
     }
 
-    pub(crate) async fn fetch_chain(&self) -> Result<KeyChain, Error> {
-        Ok(self.connect_first(self.dialer, &self.addresses).await?.2)
+    /// Returns whether the controllers are those of the network of `identity`.
+    pub(crate) async fn is_network_of(&self, identity: &Identity) -> Result<bool, Error> {
+        let chain = self.connect_first(self.dialer, &self.addresses).await?.2;
+        Ok([identity.chain.root(), identity.chain.newest_key()].into_iter().any(|key| chain.contains_key(key)))
     }
 
     /// Returns the index of the first address to complete a handshake.
@@ -156,21 +167,31 @@ impl<'a> Client<'a> {
             request = request.header(header::AUTHORIZATION, authorization);
         }
         let request = request.body(Full::new(body))?;
-        let (mut sender, connection) = http1::handshake(TokioIo::new(stream)).await?;
-        let read_reply = async move {
-            let body = Limited::new(sender.send_request(request).await?.into_body(), MAX_REPLY_SIZE);
-            Ok::<_, BoxedError>(body.inspect_frame(|_| record_progress()).collect().await?.to_bytes())
-        };
-        // An error of the connection also ends `read_reply`, and one that follows a complete reply does not matter.
-        let drive_connection = async {
-            let _ = connection.await;
-            std::future::pending().await
-        };
-        let bytes = tokio::select! { bytes = read_reply => bytes?, never = drive_connection => never };
+        let bytes = send_http_request(stream, request, |response| async {
+            let body = Limited::new(response.into_body(), MAX_REPLY_SIZE);
+            Ok(body.inspect_frame(|_| record_progress()).collect().await?.to_bytes())
+        })
+        .await?;
         let heartbeat_count = bytes.iter().take_while(|&&byte| byte == HEARTBEAT).count();
         weir_directory::decode(&bytes[heartbeat_count..])
             .ok_or("the reply is malformed; the controller may run another release".into())
     }
+}
+
+/// Sends the one request of a connection.
+pub(crate) async fn send_http_request<T, F: Future<Output = Result<T, BoxedError>>>(
+    stream: impl AsyncRead + AsyncWrite + Unpin,
+    request: Request<Full<Bytes>>,
+    read_response: impl FnOnce(Response<Incoming>) -> F,
+) -> Result<T, BoxedError> {
+    let (mut sender, connection) = http1::handshake(TokioIo::new(stream)).await?;
+    let read_reply = async move { read_response(sender.send_request(request).await?).await };
+    // An error of the connection also ends `read_reply`, and one that follows a complete reply does not matter.
+    let drive_connection = async {
+        let _ = connection.await;
+        std::future::pending().await
+    };
+    tokio::select! { result = read_reply => result, never = drive_connection => never }
 }
 
 async fn select_first_success<T>(

@@ -14,7 +14,7 @@ use crate::{
 
 const PENDING_KEYS_FILE: &str = "enrollment";
 /// Long enough to receive a large directory over a satellite link.
-const ENROLL_TIMEOUT: Duration = Duration::from_secs(120);
+pub(crate) const ENROLL_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// The keys of the latest attempt. The controller answers a used token again only for the keys that used it.
 #[derive(Serialize, Deserialize)]
@@ -56,8 +56,7 @@ async fn redeem_token(
     let (addresses, pinned_key) = (token.controllers.clone(), token.pinned_key);
     let client = Client { dialer, addresses, key: &keys.signing, pinned_key, authorization: None };
     if let Some(identity) = protected
-        && let chain = client.fetch_chain().await?
-        && ![identity.chain.root(), identity.chain.newest_key()].into_iter().any(|key| chain.contains_key(key))
+        && !client.is_network_of(identity).await?
     {
         return Err(create_error(identity));
     }

@@ -5,16 +5,19 @@ mod client;
 mod enroll;
 mod fetch;
 mod log_copy;
+mod login;
 mod poll;
 mod renewal;
 mod report;
 mod tls;
 mod token;
+pub mod web;
 
 pub use client::Client;
 pub use enroll::{enroll, replace_identity};
 pub use fetch::{Fetched, fetch_directory, fetch_endorsement};
 pub use log_copy::LogCopy;
+pub use login::Login;
 pub use poll::poll_directory;
 pub use renewal::{RenewalState, publish_stored_identity, renew_identity, run_observed_renewal, run_renewal};
 pub use report::{send_access_batch, send_report};
@@ -34,8 +37,10 @@ pub enum Error {
     MalformedToken,
     #[error("{} already holds the identity {name}, and the token is for another name or network", path.display())]
     IdentityExists { name: Name, path: PathBuf },
-    #[error("{} holds no identity; run `weir enroll`", path.display())]
+    #[error("{} holds no identity; run `weir login NETWORK` or `weir enroll`", path.display())]
     NotEnrolled { path: PathBuf },
+    #[error("{0}")]
+    Login(String),
     #[error("no controller address is known")]
     NoController,
     #[error("cannot connect to a controller: {0}")]

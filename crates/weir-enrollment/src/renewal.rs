@@ -16,12 +16,14 @@ use weir_transport::Dialer;
 
 use crate::{
     Client, Error,
-    api::{Grant, RENEW_PATH},
+    api::{Grant, RENEW_PATH, RenewRequest},
     get_unix_seconds,
 };
 
 /// Holds the credential's `issued_at` and the local clock's reading when it arrived.
 const RECEIPT_FILE: &str = "renewal";
+/// Holds [`Grant::sealed_session`].
+const SESSION_FILE: &str = "login-session";
 const RENEW_TIMEOUT: Duration = Duration::from_secs(30);
 /// How often the clock and the cached directory are checked. It spreads the renewals after a key rotation.
 const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(300);
@@ -152,10 +154,10 @@ async fn request_renewal(
     let mut client = Client::for_node(dialer, identity, directory.as_ref());
     client.addresses.retain(|address| !controllers.contains(address));
     client.addresses.splice(..0, controllers);
-    let (mut grant, address) = client.send_observed_request(RENEW_PATH, &held_version, RENEW_TIMEOUT, &|| ()).await?;
+    let request = RenewRequest { held_version, sealed_session: state_directory.load_file(SESSION_FILE).ok().flatten() };
+    let (mut grant, address) = client.send_observed_request(RENEW_PATH, &request, RENEW_TIMEOUT, &|| ()).await?;
     add_fallback_addresses(&mut grant, &identity.controllers, &address);
-    let (identity, directory) = split_grant(identity.keys.clone(), grant);
-    Ok(Renewal { state_directory: state_directory.clone(), identity, directory, received_at: get_unix_seconds() })
+    Ok(Renewal::new(state_directory, identity.keys.clone(), grant))
 }
 
 /// Keeps `reply_address` and the node's `previous` addresses, unless `grant` has `reply_address` and no new address.
@@ -175,10 +177,22 @@ struct Renewal {
     state_directory: StateDirectory,
     identity: Identity,
     directory: Option<Update>,
+    sealed_session: Option<Vec<u8>>,
     received_at: UnixSeconds,
 }
 
 impl Renewal {
+    fn new(state_directory: &StateDirectory, keys: NodeKeys, grant: Grant) -> Self {
+        let Grant { signed_credential, chain, controllers, directory, sealed_session } = grant;
+        Self {
+            state_directory: state_directory.clone(),
+            identity: Identity { keys, signed_credential, chain, controllers },
+            directory: directory.map(Arc::unwrap_or_clone),
+            sealed_session,
+            received_at: get_unix_seconds(),
+        }
+    }
+
     /// Publishes the identity even if it cannot be saved, because the previous one may be retired at any time.
     async fn adopt_identity(&self, identities: &watch::Sender<Arc<Identity>>) -> Result<(), Error> {
         // A client reads the saved directory when its identity changes. Other roles need not wait for their disk.
@@ -208,7 +222,7 @@ impl Renewal {
             if !renewal.has_same_keys(&stored) {
                 return Ok(stored);
             }
-            save_identity_files(&renewal.state_directory, renewal.identity, renewal.directory, renewal.received_at)
+            save_identity_files(renewal)
         };
         let path = self.state_directory.path().into();
         spawn_blocking(write_files).await.map_err(|error| StoreError::Io { path, error: error.into() })?
@@ -223,22 +237,15 @@ fn require_identity(state_directory: &StateDirectory) -> Result<Identity, Error>
     state_directory.load_identity()?.ok_or_else(|| Error::NotEnrolled { path: state_directory.path().into() })
 }
 
-fn split_grant(keys: NodeKeys, grant: Grant) -> (Identity, Option<Update>) {
-    let Grant { signed_credential, chain, controllers, directory } = grant;
-    (Identity { keys, signed_credential, chain, controllers }, directory.map(Arc::unwrap_or_clone))
-}
-
 pub(crate) fn save_grant(state_directory: &StateDirectory, keys: NodeKeys, grant: Grant) -> Result<Identity, Error> {
-    let (identity, directory) = split_grant(keys, grant);
-    save_identity_files(state_directory, identity, directory, get_unix_seconds())
+    save_identity_files(Renewal::new(state_directory, keys, grant))
 }
 
-fn save_identity_files(
-    state_directory: &StateDirectory,
-    identity: Identity,
-    directory: Option<Update>,
-    received_at: UnixSeconds,
-) -> Result<Identity, Error> {
+fn save_identity_files(renewal: Renewal) -> Result<Identity, Error> {
+    let Renewal { state_directory, identity, directory, sealed_session, received_at } = renewal;
+    if let Some(session) = sealed_session {
+        state_directory.save_file(SESSION_FILE, &session)?;
+    }
     state_directory.save_identity(&identity)?;
     state_directory.save_file(RECEIPT_FILE, &(identity.credential().issued_at, received_at))?;
     if let Some(update) = directory {

@@ -3,7 +3,7 @@
 use std::io::{self, BufRead, IsTerminal};
 
 use anyhow::{Context, Result, bail, ensure};
-use weir_directory::Role;
+use weir_directory::{Identity, Role};
 use weir_enrollment::Token;
 use weir_local::ControlClient;
 
@@ -31,6 +31,12 @@ pub async fn enroll_node(config: Config, token: Option<String>, should_replace: 
     } else {
         weir_enrollment::enroll(&dialer, token, &state_directory).await?
     };
+    report_enrollment(config, previous, &identity).await
+}
+
+/// Prints what the user does next. `previous` is the identity that `identity` has replaced.
+pub async fn report_enrollment(config: Config, previous: Option<Identity>, identity: &Identity) -> Result<()> {
+    let state_directory = config.get_state_directory()?;
     let role: Role = identity.credential().role;
     let config_option = config.path.map(|path| format!(" --config {}", path.display())).unwrap_or_default();
     println!("Enrolled the {role} {}. Its keys are in {}.", identity.name(), state_directory.path().display());

@@ -9,6 +9,7 @@ mod forward;
 mod http;
 mod install;
 mod logging;
+mod login;
 mod node;
 mod signals;
 #[cfg(target_os = "linux")]
@@ -44,6 +45,8 @@ enum Command {
     /// Start a whole network on loopback, each node its own process
     #[cfg(feature = "server")]
     Dev(dev::DevArgs),
+    /// Join a network through its identity provider
+    Login(login::LoginArgs),
     /// Join a network with a token from its admin
     Enroll {
         /// Without it, the token is read from standard input, which other users cannot see
@@ -107,6 +110,7 @@ fn run_command(CommandLine { config: config_path, command }: CommandLine) -> Res
     match command {
         #[cfg(feature = "server")]
         Command::Dev(args) => run_single_threaded(dev::run_network(args))?,
+        Command::Login(args) => run_single_threaded(login::run_login(load_config()?, args))?,
         Command::Enroll { token, replace } => run_single_threaded(enroll::enroll_node(load_config()?, token, replace))?,
         Command::Client { command: None } => run_single_threaded(node::run_client(load_config()?))?,
         Command::Client { command: Some(command) } => {

@@ -122,6 +122,8 @@ pub async fn run_controller(config: Config) -> Result<()> {
     let metrics = weir_controller::Metrics::register(&mut registry);
     let server =
         weir_controller::Server::bind(config.controller.clone(), config.get_state_directory()?, metrics).await?;
+    // Only the requests to an identity provider use the dialer.
+    let server = if config.controller.oidc.is_some() { server.with_dialer(config.create_dialer()?) } else { server };
     let (stop_sender, stop_receiver) = tokio::sync::oneshot::channel::<()>();
     let server_task = tokio::spawn(server.serve(async { _ = stop_receiver.await }));
     let shutdown = async {

@@ -84,6 +84,7 @@ pub enum AdminRequest {
     RevokeDevice { name: Name, device: Name },
     SetGrant { name: Name, group: Name, duration: Option<Duration> },
     Recover { approval: Approval<Vec<Change>> },
+    Link { name: Name, subject: Option<String> },
 }
 
 impl AdminRequest {

@@ -79,6 +79,16 @@ pub enum AdminCommand {
         #[arg(long, conflicts_with = "duration")]
         end: bool,
     },
+    /// Let a user of the identity provider sign in as a technician, who is created if the name is new
+    Link {
+        name: Name,
+        /// The user's value of controller.oidc.subject_claim
+        #[arg(required_unless_present = "none", allow_hyphen_values = true)]
+        subject: Option<String>,
+        /// Remove the link, and revoke the devices that have signed in
+        #[arg(long, conflicts_with = "subject")]
+        none: bool,
+    },
     /// List devices, with their versions and last contacts
     Devices {
         /// Only the devices of this technician

@@ -113,7 +113,10 @@ impl Transaction<'_> {
         if previous.is_none() {
             check_admin_name(self.base, name)?;
             let (kind, groups) = (Kind::Admin, Some(Vec::new()));
-            self.add_device(name, NewDevice { kind, groups, name: None, generation, keys, is_replacement: true });
+            self.add_device(
+                name,
+                NewDevice { kind, groups, name: None, generation, keys, is_replacement: true, is_signed_in: false },
+            );
             // A certificate that was signed offline revokes the name's earlier one.
             self.void_tokens_of_revoked_admins();
         }

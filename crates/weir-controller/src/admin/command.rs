@@ -142,6 +142,10 @@ impl AdminRun<'_> {
                 let confirmation = format!("The groups of {name} are now [{}].", join_names(&groups));
                 (AdminRequest::SetGroups { name, groups }, Some(confirmation))
             }
+            AdminCommand::Link { name, subject, none } => {
+                let confirmation = format!("{name} can {} sign in.", if none { "no longer" } else { "now" });
+                (AdminRequest::Link { name, subject }, Some(confirmation))
+            }
             AdminCommand::Devices { name } => (AdminRequest::ListDevices { name }, None),
             AdminCommand::Grant { name, group, duration, .. } => {
                 let confirmation = match duration.map(humantime::format_duration) {

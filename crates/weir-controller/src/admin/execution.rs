@@ -263,6 +263,7 @@ impl Transaction<'_> {
                 return Ok(AdminReply::Revoked { voided_tokens });
             }
             (AdminRequest::RevokeDevice { name, device }, _) => self.revoke_device(name, device)?,
+            (AdminRequest::Link { name, subject }, _) => self.link_subject(name, subject.as_deref())?,
             (AdminRequest::AddToken { name, role, secret_hash, lifetime }, _) => {
                 let lifetime = lifetime.unwrap_or(self.config.admin_credential_lifetime);
                 check_lifetime("the token lifetime", lifetime).map_err(Refusal::InvalidRequest)?;

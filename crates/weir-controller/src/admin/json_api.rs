@@ -1,5 +1,6 @@
 //! The JSON API: ordinary HTTPS on the controller's port, with a bearer token.
 
+use data_encoding::BASE64;
 use http_body_util::{BodyExt, Limited};
 use hyper::{
     Response, StatusCode,
@@ -7,7 +8,7 @@ use hyper::{
     header::{ALLOW, AUTHORIZATION, CACHE_CONTROL, CONTENT_TYPE, HeaderValue, WWW_AUTHENTICATE},
 };
 use serde_json::{Value, json};
-use weir_enrollment::api::Refusal;
+use weir_enrollment::api::{NETWORK_DOCUMENT_PATH, NetworkDocument, Refusal};
 
 use super::{
     api::{AdminReply, AdminRequest, RequestOptions},
@@ -94,6 +95,11 @@ impl Controller {
     ) -> Result<Response<Bytes>, Failure> {
         if self.config.certificate_file.is_none() {
             return Err(Failure::new(StatusCode::NOT_FOUND, "the API needs controller.certificate_file"));
+        }
+        if request.uri().path() == NETWORK_DOCUMENT_PATH && self.config.oidc.is_some() {
+            let authority = &self.get_snapshot().authority;
+            let (controllers, key) = (authority.controllers.clone(), BASE64.encode(&authority.chain().newest_key().0));
+            return Ok(create_response(StatusCode::OK, &json!(NetworkDocument { controllers, key })));
         }
         let header = request.headers().get(AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' '));
         let token = header

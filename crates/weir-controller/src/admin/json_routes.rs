@@ -54,6 +54,12 @@ struct GroupsBody {
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
+struct SubjectBody {
+    subject: String,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 struct GrantBody {
     #[serde(with = "humantime_serde")]
     duration: Duration,
@@ -159,11 +165,13 @@ fn parse_identity_request(
             duration: Some(parse_body::<GrantBody>(body)?.duration),
         },
         ("DELETE", ["grants", group]) => AdminRequest::SetGrant { name, group: parse_name(group)?, duration: None },
+        ("PUT", ["subject"]) => AdminRequest::Link { name, subject: Some(parse_body::<SubjectBody>(body)?.subject) },
+        ("DELETE", ["subject"]) => AdminRequest::Link { name, subject: None },
         (_, []) => return Err(RouteError::MethodNotAllowed("GET, DELETE")),
         (_, ["details" | "devices"]) => return Err(RouteError::MethodNotAllowed("GET")),
         (_, ["devices", _]) => return Err(RouteError::MethodNotAllowed("DELETE")),
         (_, ["groups"]) => return Err(RouteError::MethodNotAllowed("PUT")),
-        (_, ["grants", _]) => return Err(RouteError::MethodNotAllowed("PUT, DELETE")),
+        (_, ["grants", _] | ["subject"]) => return Err(RouteError::MethodNotAllowed("PUT, DELETE")),
         _ => return Err(RouteError::NotFound),
     })
 }

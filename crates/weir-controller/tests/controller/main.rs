@@ -16,6 +16,7 @@ mod failover;
 mod interruptions;
 mod json_api;
 mod known_issues;
+mod login;
 mod merge;
 mod model;
 mod quorum;

@@ -11,7 +11,7 @@ use tokio::{
 use weir_directory::{AdmissionError, Identity};
 use weir_enrollment::{
     Client,
-    api::{FetchCondition, Grant, RENEW_PATH, encode_authorization},
+    api::{FetchCondition, Grant, RENEW_PATH, RenewRequest, encode_authorization},
     fetch_directory, fetch_endorsement, publish_stored_identity, run_renewal,
 };
 
@@ -90,7 +90,7 @@ async fn reply_that_keeps_arriving_outlasts_the_timeout() {
             sleep(Duration::from_millis(60)).await;
         }
     });
-    client.send_request::<Grant>(RENEW_PATH, &0_u64, timeout).await.unwrap();
+    client.send_request::<Grant>(RENEW_PATH, &RenewRequest::default(), timeout).await.unwrap();
     assert!(started_at.elapsed() > timeout);
 }
 

@@ -158,8 +158,8 @@ impl Diagnosis {
         match error {
             StartError::NotEnrolled(path) => {
                 let message = format!(
-                    "This computer is not enrolled ({} holds no identity); get a token from your administrator and run \
-                     `weir enroll`.",
+                    "This computer is not enrolled ({} holds no identity); run `weir login NETWORK`, or \
+                     `weir enroll` with a token from your administrator.",
                     path.display()
                 );
                 Self::new("not_enrolled", message)
@@ -171,7 +171,7 @@ impl Diagnosis {
     }
 
     pub(crate) fn from_admission_error(error: AdmissionError) -> Self {
-        const ENROLL: &str = "get a new token from your administrator and run `weir enroll`";
+        const ENROLL: &str = "run `weir login`, or `weir enroll` with a new token from your administrator";
         match error {
             AdmissionError::Revoked => {
                 Self::new("revoked", format!("This client's credential has been revoked; {ENROLL}."))

@@ -264,6 +264,16 @@ impl Dialer {
         }
     }
 
+    /// Like [`Self::dial`] for a server that is not a Weir node, so the socket is never a WebSocket.
+    pub async fn dial_web_server<T, Handshake: Future<Output = Result<T, HandshakeError>>>(
+        &self,
+        address: String,
+        handshake: impl Fn(Socket) -> Handshake,
+    ) -> Result<T, DialError> {
+        let attempts = self.plan_attempts(&[address], |uses_proxy| (Mode::new(uses_proxy, false), false))?;
+        Ok(Box::pin(Race::new(self, attempts).run(&handshake)).await?.value)
+    }
+
     /// Returns the TCP connect time, or the CONNECT reply time, of the first of `addresses` to answer.
     pub async fn measure_rtt(&self, addresses: &[String]) -> Result<Duration, DialError> {
         let attempts = self.plan_attempts(addresses, |uses_proxy| (Mode::new(uses_proxy, false), false))?;

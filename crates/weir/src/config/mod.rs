@@ -29,7 +29,7 @@ pub use self::network_defaults::select_default_forwards;
 const DEFAULT_FILE_NAME: &str = "weir.toml";
 const DEFAULT_DRAIN_TIMEOUT: Duration = Duration::from_secs(30);
 /// Keys whose values may hold a password, which no error message quotes.
-const SECRET_KEYS: [&str; 2] = ["dialer.proxy", "controller.database"];
+const SECRET_KEYS: [&str; 3] = ["dialer.proxy", "controller.database", "controller.oidc.client_secret"];
 
 #[derive(Debug, Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]

@@ -18,6 +18,7 @@ mod browser;
 mod diagnosis;
 mod exhaustion;
 mod fixture;
+mod login;
 mod paths;
 mod programs;
 mod proxies;

@@ -18,8 +18,8 @@ use crate::{
 
 const PORT: u16 = 3128;
 const PASSWORD: &str = "p@ss:word";
-const ENCODED_PASSWORD: &str = "p%40ss%3Aword";
-const TUNNEL_SETTINGS: &str = "http_port 3128";
+pub const ENCODED_PASSWORD: &str = "p%40ss%3Aword";
+pub const TUNNEL_SETTINGS: &str = "http_port 3128";
 /// Decrypts every connection, and passes only HTTP and WebSocket.
 const INTERCEPTION_SETTINGS: &str = "
     http_port 3128 ssl-bump tls-cert=DIRECTORY/certificate.pem tls-key=DIRECTORY/key.pem generate-host-certificates=on
@@ -31,14 +31,14 @@ const INTERCEPTION_SETTINGS: &str = "
 const BASIC_SETTINGS: &str = "auth_param basic program /usr/lib/squid/basic_ncsa_auth DIRECTORY/users";
 
 /// It requires authentication and allows only port 443.
-struct Squid {
+pub struct Squid {
     address: SocketAddr,
     directory: PathBuf,
     _process: Process,
 }
 
 impl Squid {
-    fn start(deployment: &Deployment, settings: &str) -> Self {
+    pub fn start(deployment: &Deployment, settings: &str) -> Self {
         let host = deployment.lab.add_host_with_families("proxy", AddressFamilies::Both).unwrap();
         Self::start_on_host(deployment, &host, &format!("{settings}\n{BASIC_SETTINGS}"))
     }
@@ -79,7 +79,7 @@ impl Squid {
     }
 
     /// Leaves `node` with no DNS and no route but the proxy.
-    fn confine_node(&self, node: &mut HostedNode, password: &str) {
+    pub fn confine_node(&self, node: &mut HostedNode, password: &str) {
         node.host.set_firewall(Firewall::ProxyOnly(self.address)).unwrap();
         node.host.set_hosts_entries(&[]).unwrap();
         node.environment = vec![("HTTPS_PROXY".into(), format!("http://ada:{password}@{}", self.address))];

@@ -2,6 +2,7 @@
 
 pub mod console;
 pub mod postgresql;
+pub mod provider;
 
 use std::{
     fs,

@@ -1,0 +1,274 @@
+//! Turns a login into a confirmed user, and asks the provider again at each renewal.
+//!
+//! The device keeps its refresh token, encrypted with the controllers' key, so the loss of the database ends no login.
+//! A token that the provider has rotated is also stored, so the loss of a reply ends none either.
+
+use std::{
+    hash::{BuildHasher, RandomState},
+    sync::Arc,
+};
+
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+use tokio::sync::Mutex;
+use weir_directory::{Credential, Name, decode, encode};
+use weir_enrollment::{
+    api::{DeviceAuthorization, LoginProof, LoginReply, LoginRequest, LoginSettings, Refusal, compute_nonce},
+    get_unix_seconds,
+};
+use weir_transport::Dialer;
+
+use super::{
+    accounts::{Admission, Confirmation},
+    config::OidcConfig,
+    provider::{Claims, ErrorResponse, Provider, ProviderError, Tokens},
+};
+use crate::{
+    account::{Subject, convert_to_name},
+    controller::Controller,
+    database::upsert_rows,
+    error::{Error, refuse_input},
+};
+
+const LOCK_COUNT: usize = 256;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Session {
+    /// How often the provider has replaced the token.
+    rotation_count: u64,
+    refresh_token: String,
+    subject: Subject,
+    /// The claim `sub`, which differs from the subject under another `subject_claim`.
+    user_id: String,
+}
+
+pub(crate) struct Logins {
+    controller: Arc<Controller>,
+    provider: Provider,
+    /// A provider may end a login whose refresh token is used twice, so each device's renewals run in turn.
+    renewal_locks: [Mutex<()>; LOCK_COUNT],
+    hasher: RandomState,
+}
+
+impl Logins {
+    pub fn new(controller: Arc<Controller>, config: OidcConfig, dialer: Dialer) -> Self {
+        let renewal_locks = std::array::from_fn(|_| Mutex::new(()));
+        Self { controller, provider: Provider::new(config, dialer), renewal_locks, hasher: RandomState::new() }
+    }
+
+    pub async fn get_settings(&self) -> Result<LoginSettings, Refusal> {
+        Ok(self.provider.get_login_settings().await?)
+    }
+
+    pub async fn authorize_device(&self) -> Result<DeviceAuthorization, Refusal> {
+        Ok(self.provider.authorize_device().await?)
+    }
+
+    /// The inner error is the reply while the user has not confirmed a device code.
+    pub async fn redeem_proof(
+        &self,
+        request: LoginRequest,
+    ) -> Result<Result<(Admission, Session), LoginReply>, Refusal> {
+        let (grant, nonce) = match &request.proof {
+            LoginProof::Code { code, verifier, redirect_uri } => (
+                vec![
+                    ("grant_type", "authorization_code"),
+                    ("code", code),
+                    ("code_verifier", verifier),
+                    ("redirect_uri", redirect_uri),
+                ],
+                Some(compute_nonce(&request.keys)),
+            ),
+            LoginProof::DeviceCode(code) => (
+                vec![("grant_type", "urn:ietf:params:oauth:grant-type:device_code"), ("device_code", code.as_str())],
+                None,
+            ),
+        };
+        let tokens = match self.provider.request_tokens(&grant).await {
+            Err(ProviderError::Refused(it)) if it.error == "authorization_pending" => {
+                return Ok(Err(LoginReply::Pending));
+            }
+            Err(ProviderError::Refused(it)) if it.error == "slow_down" => return Ok(Err(LoginReply::SlowDown)),
+            result => result?,
+        };
+        let (config, claims) = (&self.provider.config, self.provider.verify_id_token(&tokens, nonce.as_deref()).await?);
+        let claims = claims.ok_or(ProviderError::Invalid("it has no ID token".into()))?;
+        let (subject, user_id) = (self.read_subject(&claims)?, read_text(&claims, "sub")?.to_owned());
+        let refresh_token = tokens.refresh_token.clone().ok_or(ProviderError::Invalid(
+            "it has no refresh token, which renewals need; allow the application that grant and offline_access".into(),
+        ))?;
+        let name_claim = Some(&config.name_claim).filter(|_| config.assigns_groups());
+        let required_claims = name_claim.into_iter().chain(&config.groups_claim);
+        let claims = self.complete_claims(&tokens, Some(claims), required_claims, &user_id).await?.unwrap_or_default();
+        let is_unverified = claims.get("email_verified").is_some_and(|it| *it == false || it == "false");
+        let name = match read_text(&claims, &config.name_claim).map(str::parse::<Name>) {
+            _ if config.name_claim == "email" && is_unverified => {
+                Err("the provider has not verified the email address".into())
+            }
+            Ok(name) => name.map_err(|error| error.to_string()),
+            Err(_) => Err(format!("the provider sends no claim {}", config.name_claim)),
+        };
+        let confirmation = Confirmation { subject: subject.clone(), groups: self.read_groups(&claims)? };
+        Ok(Ok((
+            Admission { confirmation, name, request },
+            Session { rotation_count: 0, refresh_token, subject, user_id },
+        )))
+    }
+
+    /// Asks the provider whether the user of `credential` is still admitted. `sealed_session` is the device's copy.
+    /// Also returns the device's next copy.
+    pub async fn confirm_renewal(
+        self: &Arc<Self>,
+        credential: &Credential,
+        sealed_session: Option<Vec<u8>>,
+    ) -> Result<(Confirmation, Vec<u8>), Error> {
+        let (logins, credential) = (self.clone(), credential.clone());
+        // The task stores a rotated token even if the caller has gone.
+        let task = tokio::spawn(async move { logins.refresh_session(&credential, sealed_session).await });
+        task.await.unwrap_or(Err(Refusal::Unavailable.into()))
+    }
+
+    pub fn seal_session(&self, credential: &Credential, session: &Session) -> Vec<u8> {
+        self.controller.key_file.seal_session(&encode(&(&credential.name, credential.generation)), encode(session))
+    }
+
+    async fn refresh_session(
+        &self,
+        credential: &Credential,
+        sealed_session: Option<Vec<u8>>,
+    ) -> Result<(Confirmation, Vec<u8>), Error> {
+        let device = (&credential.name, credential.generation);
+        let _lock = self.renewal_locks[self.hasher.hash_one(device) as usize % LOCK_COUNT].lock().await;
+        let query = sqlx::query_scalar("SELECT sealed_session FROM login_sessions WHERE name = $1 AND generation = $2");
+        let query = query.bind(device.0.as_str()).bind(device.1 as i64);
+        let stored: Option<Vec<u8>> = query.fetch_optional(&self.controller.database.pool).await?;
+        let open_session =
+            |sealed: Vec<u8>| decode::<Session>(&self.controller.key_file.open_session(&encode(&device), &sealed)?);
+        let session =
+            stored.into_iter().chain(sealed_session).filter_map(open_session).max_by_key(|it| it.rotation_count);
+        let require_login = |cause: &str| Refusal::LoginRequired(cause.into());
+        let mut session = session.ok_or(require_login("its file `login-session` is lost"))?;
+        if session.subject.issuer != self.provider.config.issuer {
+            return Err(require_login("the network has another identity provider").into());
+        }
+        let grant = [("grant_type", "refresh_token"), ("refresh_token", &session.refresh_token)];
+        let tokens = match self.provider.request_tokens(&grant).await {
+            Err(ProviderError::Refused(it)) if it.error != "invalid_client" => {
+                return Err(require_login(&format!("the identity provider answers {}", describe_error(it))).into());
+            }
+            result => result.map_err(Refusal::from)?,
+        };
+        if let Some(token) = tokens.refresh_token.clone().filter(|token| *token != session.refresh_token) {
+            (session.refresh_token, session.rotation_count) = (token, session.rotation_count + 1);
+            // The reply still carries the token.
+            if let Err(error) = self.save_session(credential, &session).await {
+                tracing::error!(event = "login_session_not_saved", name = %credential.name, %error);
+            }
+        }
+        let groups = self.read_refreshed_groups(&tokens, &session).await.map_err(Refusal::from)?;
+        Ok((Confirmation { subject: session.subject.clone(), groups }, self.seal_session(credential, &session)))
+    }
+
+    async fn read_refreshed_groups(
+        &self,
+        tokens: &Tokens,
+        session: &Session,
+    ) -> Result<Option<Vec<Name>>, ProviderError> {
+        let (claims, groups_claim) =
+            (self.provider.verify_id_token(tokens, None).await?, &self.provider.config.groups_claim);
+        if claims.as_ref().is_some_and(|claims| claims["sub"] != session.user_id) {
+            return Err(ProviderError::Invalid("its ID token has another subject than the login".into()));
+        }
+        match self.complete_claims(tokens, claims, groups_claim.iter(), &session.user_id).await? {
+            None if groups_claim.is_some() => Ok(None),
+            claims => self.read_groups(&claims.unwrap_or_default()),
+        }
+    }
+
+    async fn save_session(&self, credential: &Credential, session: &Session) -> Result<(), Error> {
+        let (config, now) = (&self.controller.config, get_unix_seconds());
+        let expires_at =
+            now.saturating_add(config.credential_lifetime.saturating_add(config.renewal_grace_period).as_secs());
+        let (mut connection, _turn) = self.controller.database.acquire_writer().await?;
+        let (columns, rows) =
+            (["name, generation", "sealed_session", "expires_at"], [self.seal_session(credential, session)]);
+        upsert_rows(&mut connection, "login_sessions", &columns, &rows, |query, sealed| {
+            let query = query.bind(credential.name.as_str()).bind(credential.generation as i64);
+            query.bind(sealed).bind(i64::try_from(expires_at).unwrap_or(i64::MAX))
+        })
+        .await?;
+        let query = sqlx::query("DELETE FROM login_sessions WHERE expires_at < $1").bind(now as i64);
+        Ok(query.execute(&mut *connection).await.map(drop)?)
+    }
+
+    /// Adds the claims of the UserInfo endpoint if `claims` lack one of `required_claims`, as Okta's ID tokens may.
+    async fn complete_claims(
+        &self,
+        tokens: &Tokens,
+        claims: Option<Claims>,
+        mut required_claims: impl Iterator<Item = &String>,
+        user_id: &str,
+    ) -> Result<Option<Claims>, ProviderError> {
+        if required_claims.all(|name| claims.as_ref().is_some_and(|claims| claims.contains_key(name))) {
+            return Ok(claims);
+        }
+        let Some(mut user_info) = self.provider.fetch_user_info(tokens).await? else { return Ok(claims) };
+        if read_text(&user_info, "sub")? != user_id {
+            return Err(ProviderError::Invalid("its UserInfo has another subject than its ID token".into()));
+        }
+        user_info.extend(claims.unwrap_or_default());
+        Ok(Some(user_info))
+    }
+
+    fn read_subject(&self, claims: &Claims) -> Result<Subject, ProviderError> {
+        let OidcConfig { issuer, subject_claim, .. } = &self.provider.config;
+        Ok(Subject { issuer: issuer.clone(), id: read_text(claims, subject_claim)?.into() })
+    }
+
+    /// Returns `None` if logins assign no groups.
+    fn read_groups(&self, claims: &Claims) -> Result<Option<Vec<Name>>, ProviderError> {
+        let config = &self.provider.config;
+        let mut groups = config.groups.clone();
+        if let Some(name) = &config.groups_claim {
+            let values = match claims.get(name) {
+                Some(Value::Array(values)) => &values[..],
+                Some(value) => std::slice::from_ref(value),
+                None if claims.get("_claim_names").is_some_and(|names| names.get(name).is_some()) => {
+                    let cause =
+                        "the user has more groups than a token holds; send only the application's groups, or use SCIM";
+                    return Err(ProviderError::Invalid(cause.into()));
+                }
+                None => &[],
+            };
+            groups.extend(values.iter().filter_map(|value| convert_to_name(value.as_str()?)));
+        }
+        Ok(config.assigns_groups().then_some(groups))
+    }
+}
+
+fn read_text<'a>(claims: &'a Claims, name: &str) -> Result<&'a str, ProviderError> {
+    let text = claims.get(name).and_then(Value::as_str).filter(|text| !text.is_empty());
+    text.ok_or_else(|| ProviderError::Invalid(format!("it lacks the claim {name}")))
+}
+
+fn describe_error(ErrorResponse { error, error_description }: ErrorResponse) -> String {
+    let description = error_description.map(|text| format!(" ({text})")).unwrap_or_default();
+    format!("{error}{description}").replace(char::is_control, " ")
+}
+
+impl From<ProviderError> for Refusal {
+    fn from(error: ProviderError) -> Self {
+        match error {
+            ProviderError::Unavailable(cause) => {
+                tracing::warn!(event = "provider_unavailable", cause);
+                Self::ProviderUnavailable(cause)
+            }
+            ProviderError::Refused(it) => {
+                refuse_input(None, format!("the identity provider answers {}", describe_error(it)))
+            }
+            ProviderError::Invalid(cause) => {
+                refuse_input(None, format!("the identity provider's answer is refused: {cause}"))
+            }
+        }
+    }
+}

@@ -1,0 +1,177 @@
+//! Logins and renewals against a provider whose answers are falsified.
+
+use std::{fs, time::Duration};
+
+use jsonwebtoken::{Algorithm, EncodingKey};
+use serde_json::json;
+use weir_controller::OidcConfig;
+use weir_directory::AdmissionError;
+use weir_enrollment::{api::Refusal, get_unix_seconds};
+
+use crate::{
+    merge::restore_and_recover,
+    staff::sync_rows,
+    support::{
+        provider::{Provider, generate_key},
+        *,
+    },
+};
+
+/// The provider has the user `1`, who is `ada@example.com` in the group `field`.
+async fn start_network(groups_claim: Option<&str>) -> (Network, Provider) {
+    let provider = Provider::start().await;
+    provider.set_claims("1", json!({ "email": "Ada@example.com", "groups": ["Field", "other"] }));
+    let oidc = OidcConfig { groups_claim: groups_claim.map(String::from), ..provider.create_config() };
+    (Network::start_with(1, |config| config.oidc = Some(oidc)).await, provider)
+}
+
+#[tokio::test]
+async fn invalid_id_token_enrolls_nobody() {
+    let (network, provider) = start_network(None).await;
+    network.run_admin("link ada 1").await.unwrap();
+    let now = get_unix_seconds();
+    for (claims, expected_text) in [
+        (json!({ "iss": "https://other.example" }), "another issuer"),
+        (json!({ "iss": null }), "iss"),
+        (json!({ "aud": "other" }), "another audience"),
+        (json!({ "aud": null }), "aud"),
+        (json!({ "aud": ["weir", "other"] }), "authorized party"),
+        (json!({ "azp": "other" }), "authorized party"),
+        (json!({ "nonce": "other" }), "another nonce"),
+        (json!({ "nonce": null }), "another nonce"),
+        (json!({ "exp": now - 120 }), "has expired"),
+        (json!({ "exp": null }), "exp"),
+        (json!({ "nbf": now + 3600 }), "not valid yet"),
+        (json!({ "sub": "" }), "claim sub"),
+    ] {
+        provider.set_claims("1", claims.clone());
+        let error = provider.sign_in(&network, "1", "laptop").await.unwrap_err();
+        assert!(error.contains(expected_text), "{claims}: {error}");
+    }
+    provider.set_claims("1", json!({}));
+    for key in [(Algorithm::HS256, EncodingKey::from_secret(b"weir").unwrap()), (Algorithm::ES256, generate_key())] {
+        provider.lock_state().signing_key = key;
+        assert!(provider.sign_in(&network, "1", "laptop").await.unwrap_err().contains("no valid signature"));
+    }
+    assert_eq!(network.query_admin("devices ada").await, json!([]));
+
+    let rotated_key = provider.lock_state().signing_key.1.clone();
+    provider.lock_state().published_key = rotated_key;
+    assert_eq!(provider.sign_in(&network, "1", "laptop").await.unwrap().identity.name().as_str(), "ada");
+}
+
+#[tokio::test]
+async fn user_is_joined_by_subject_and_never_by_name() {
+    let (network, provider) = start_network(Some("groups")).await;
+    network
+        .apply_topology(&format!("{TOPOLOGY}[[policy]]\nusers = ['named@example.com']\nsites = ['york']"))
+        .await
+        .unwrap();
+    network.add_node("bo@example.com --group ops").await;
+    network.run_admin("revoke --force leaver@example.com").await.unwrap();
+    provider.sign_in(&network, "1", "ada").await.unwrap();
+    for (claims, expected_text) in [
+        (json!({ "email": "ada@example.com", "groups": ["field"] }), "is in use"),
+        (json!({ "email": "bo@example.com", "groups": ["field"] }), "is in use"),
+        (json!({ "email": "named@example.com", "groups": ["field"] }), "is in use"),
+        (json!({ "email": "leaver@example.com", "groups": ["field"] }), "is in use"),
+        (json!({ "email": "relay-0", "groups": ["field"] }), "is in use"),
+        (json!({ "email": "admin", "groups": ["field"] }), "is in use"),
+        (json!({ "email": "cy@example.com", "email_verified": false, "groups": ["field"] }), "not verified"),
+        (json!({ "email": "cy@example.com", "groups": ["other"] }), "none of the user's groups"),
+        (json!({ "email": "cy@example.com", "_claim_names": { "groups": "source" } }), "more groups"),
+    ] {
+        provider.set_claims("2", claims.clone());
+        let error = provider.sign_in(&network, "2", "other").await.unwrap_err();
+        assert!(error.contains(expected_text), "{claims}: {error}");
+    }
+    provider.set_claims("1", json!({ "email": "renamed@example.com", "groups": ["field"] }));
+    assert_eq!(provider.sign_in(&network, "1", "second").await.unwrap().identity.name().as_str(), "ada@example.com");
+
+    provider.set_claims("2", json!({ "groups": ["ops"] }));
+    assert!(network.run_admin("link bo@example.com 1").await.unwrap_err().contains("belongs to"));
+    network.run_admin("link bo@example.com 2").await.unwrap();
+    let mut bo = provider.sign_in(&network, "2", "other").await.unwrap();
+    network.run_admin("link bo@example.com --none").await.unwrap();
+    assert_eq!(get_refusal(bo.renew_identity().await), AdmissionError::Revoked.into());
+    assert_eq!(network.query_admin("devices bo@example.com").await[0]["device"], "default");
+}
+
+#[tokio::test]
+async fn login_adds_a_device_replaces_only_its_own_and_undoes_no_revocation() {
+    let (network, provider) = start_network(None).await;
+    assert!(provider.sign_in(&network, "1", "first").await.unwrap_err().contains("no user with the subject"));
+    network.run_admin("link ada 1").await.unwrap();
+    assert!(
+        !sync_rows(&network, "ada,field", "--yes").await.unwrap().to_string().contains("weir1"),
+        "a linked user needs no token"
+    );
+    let mut devices = Vec::new();
+    for directory_name in ["first", "second", "first"] {
+        devices.push(provider.sign_in(&network, "1", directory_name).await.unwrap());
+    }
+    let relay = network.add_node("relay-0").await;
+    assert_eq!(
+        Vec::from_iter(devices.iter().map(|it| relay.admit_node(it))),
+        [Err(AdmissionError::Revoked), Ok(()), Ok(())]
+    );
+    assert!(relay.is_authorized(&devices[1], "tickets"));
+    assert_eq!(network.query_admin("devices ada").await[0]["device"], "laptop-2");
+    assert!(provider.sign_in(&network, "1", "relay-0").await.unwrap_err().contains("--replace"));
+
+    network.run_admin("revoke ada").await.unwrap();
+    assert!(provider.sign_in(&network, "1", "third").await.unwrap_err().contains("revoked"));
+}
+
+#[tokio::test]
+async fn renewal_follows_the_provider() {
+    let (network, provider) = start_network(Some("groups")).await;
+    let (mut ada, mut bo) = (provider.sign_in(&network, "1", "ada").await.unwrap(), network.add_node("bo").await);
+    let mut relay = network.add_node("relay-0").await;
+    relay.synchronize_directory().await;
+    provider.set_claims("1", json!({ "groups": ["ops"] }));
+    assert!(!relay.is_authorized(&ada, "ssh"));
+    ada.renew_identity().await.unwrap();
+    let credential = ada.identity.credential();
+    assert_eq!(
+        Duration::from_secs(credential.expires_at - credential.issued_at),
+        OidcConfig::default().credential_lifetime
+    );
+    assert!(relay.is_authorized(&ada, "ssh"));
+    provider.set_claims("1", json!({}));
+    weir_enrollment::renew_identity(&create_dialer(), &ada.state_directory).await.unwrap();
+    relay.synchronize_directory().await;
+    assert!(!relay.is_authorized(&ada, "ssh"), "the previous credential keeps a group");
+
+    provider.lock_state().error = Some((503, "temporarily_unavailable"));
+    assert!(get_refusal(ada.renew_identity().await).is_transient());
+    bo.renew_identity().await.unwrap();
+    provider.lock_state().error = None;
+    provider.set_claims("1", json!({ "sub": "2" }));
+    assert!(get_refusal(ada.renew_identity().await).to_string().contains("another subject"));
+    provider.set_claims("1", json!({}));
+    ada.renew_identity().await.unwrap();
+    provider.lock_state().users.clear();
+    assert!(matches!(get_refusal(ada.renew_identity().await), Refusal::LoginRequired(_)));
+}
+
+#[tokio::test]
+async fn login_outlasts_a_lost_reply_and_the_loss_of_the_database_and_cannot_be_borrowed() {
+    let (mut network, provider) = start_network(Some("groups")).await;
+    let (mut relay, mut ada) =
+        (network.add_node("relay-0").await, provider.sign_in(&network, "1", "ada").await.unwrap());
+    let path = network.get_path("ada/login-session");
+    let first_session = fs::read(&path).unwrap();
+    ada.renew_identity().await.unwrap();
+    fs::write(&path, first_session).unwrap();
+    let (dialer, state_directory) = (create_dialer(), ada.state_directory.clone());
+    let renew = || weir_enrollment::renew_identity(&dialer, &state_directory);
+    tokio::try_join!(renew(), renew()).unwrap();
+    ada.renew_identity().await.unwrap();
+
+    let mut other = provider.sign_in(&network, "1", "other").await.unwrap();
+    restore_and_recover(&mut network, &mut relay, None).await;
+    fs::copy(&path, network.get_path("other/login-session")).unwrap();
+    assert!(matches!(get_refusal(other.renew_identity().await), Refusal::LoginRequired(_)));
+    ada.renew_identity().await.unwrap();
+}
