@@ -4,6 +4,7 @@
 //! step is checked, and the same seed always gives the same run. `docs/simulator.md` is the manual.
 
 mod application;
+mod break_reports;
 mod clock;
 mod conservation;
 mod credit_faults;

@@ -10,7 +10,7 @@ use weir_proto::{
 };
 
 use crate::{
-    Failure, HostId, Side, Simulation, Stream, StreamEnd, StreamHandle,
+    Failure, HostId, Side, Simulation, StreamEnd, StreamHandle,
     clock::Event,
     known_issues::{Violation, Wait},
     process::Machine,
@@ -28,6 +28,8 @@ const END_RETRY_INTERVAL: Duration = Duration::from_secs(30);
 const RECHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// How long after its end a disturbance can still cause a report, through TCP's backoff and the protocol's timeouts.
 pub(crate) const AFTEREFFECT: Duration = Duration::from_secs(15);
+/// How long after the end of its lease a stream may be reset, unless that lease is the shortest.
+const LEASE_TOLERANCE: Duration = Duration::from_secs(2);
 /// A client finds an idle link of its former address dead within a heartbeat of 25 s and its timeout.
 const IDLE_LINK_TIMEOUT: Duration = Duration::from_secs(28);
 
@@ -202,7 +204,8 @@ impl Simulation {
                 }
                 // A paused process resets nothing, and data can wait before any report.
                 _ if disturbed_side == side || wait == Wait::Data => recovery_deadline,
-                _ => recovery_deadline.min(since + self.get_lease()),
+                _ if self.get_lease() == Lease::MIN.duration() => recovery_deadline.min(since + self.get_lease()),
+                _ => recovery_deadline.min(since + self.get_lease() + LEASE_TOLERANCE),
             }
         };
         self.select_endpoint_disturbances(handle, since)
@@ -422,26 +425,6 @@ impl Simulation {
             }
             _ => false,
         }
-    }
-}
-
-impl Stream {
-    /// Lists the times of the interruptions that an open far end has not reported within `FAILOVER_TIMEOUT`, before or after.
-    pub fn list_one_sided_interruptions(&self, now: Instant) -> Vec<Instant> {
-        let (Some(client), Some(service)) = (&self.client, &self.service) else { return Vec::new() };
-        let is_one_sided = |time: Instant, far: &StreamEnd| {
-            let deadline = time + FAILOVER_TIMEOUT;
-            let last_report = far.reports.iter().rfind(|(reported_at, _)| *reported_at <= deadline);
-            far.created_at < time
-                && far.closed_at.unwrap_or(now) > deadline
-                && last_report.is_none_or(|(reported_at, report)| {
-                    report.kind != ReportKind::Interrupted && time - *reported_at > FAILOVER_TIMEOUT
-                })
-        };
-        let reports = [(client, service), (service, client)]
-            .into_iter()
-            .flat_map(|(end, far)| end.select_reports(ReportKind::Interrupted).map(move |(time, _)| (*time, far)));
-        reports.filter(|&(time, far)| is_one_sided(time, far)).map(|(time, _)| time).collect()
     }
 }
 

@@ -147,6 +147,7 @@ pub fn run_scenario(seed: u64, roaming_timeout: Option<Duration>, has_long_outag
         recovered_at = simulation.now();
     }
     simulation.run_until_idle(simulation.get_lease() + STALL_TIMEOUT)?;
+    simulation.check_break_reports()?;
     check_recovery(&mut simulation, recovered_at)?;
     let streams = simulation.streams();
     let client_ends = streams.iter().filter_map(|stream| stream.client.as_ref());

@@ -2,7 +2,7 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    sync::{Arc, Weak, atomic::Ordering::Relaxed},
+    sync::{Weak, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
@@ -87,11 +87,17 @@ impl Dispatcher {
     }
 
     pub fn handle_timeout(&mut self, now: Instant) {
-        while self.next_deadline() <= now {
-            let Some(session): Option<Arc<_>> = self.timers.pop_first().and_then(|(_, it)| it.upgrade()) else {
+        while let Some(entry) = self.timers.first_entry().filter(|entry| entry.key().0 <= now) {
+            let (timer, Some(session)) = ((entry.key().0, self.worker_index), entry.remove().upgrade()) else {
                 continue;
             };
-            self.use_session(&SessionHandle(session), |session| session.handle_timeout(now));
+            self.use_session(&SessionHandle(session), |session| {
+                // The handler may set the deadline that has just expired, which then needs a new entry.
+                if session.timer == timer {
+                    session.timer.0 = Instant::NEVER;
+                }
+                session.handle_timeout(now);
+            });
         }
     }
 }

@@ -1,4 +1,11 @@
 //! Reports the loss of a subflow at both ends, and tracks the outage until another one answers.
+//!
+//! An open stream is interrupted in two places only: [`Engine::announce_break`], which also writes a `Break` to the
+//! interactive channel, and [`Engine::handle_break`]. The channel repeats the signal until it is acknowledged, so both
+//! ends report every break.
+
+#[cfg(test)]
+mod tests;
 
 use std::time::Duration;
 
@@ -43,7 +50,19 @@ impl Engine {
         cause: &Teardown,
         max_silence: Duration,
     ) {
-        let Some(key) = self.circuits.get(circuit).and_then(|circuit| circuit.session) else { return };
+        if let Some(key) = self.circuits.get(circuit).and_then(|circuit| circuit.session) {
+            self.report_subflow_failure(now, key, circuit, cause, max_silence);
+        }
+    }
+
+    fn report_subflow_failure(
+        &mut self,
+        now: Instant,
+        key: SessionKey,
+        circuit: CircuitKey,
+        cause: &Teardown,
+        max_silence: Duration,
+    ) {
         let session = &mut self.sessions[key];
         let Some(index) = session.find_index(circuit) else { return };
         let is_carrier = session.subflows[..index].iter().all(Subflow::is_reported);
@@ -84,14 +103,26 @@ impl Engine {
             let answered_at = session.subflows.iter().map(|it| it.answered_at).max().unwrap_or_default();
             session.state.start_outage(Outage { cause: cause.clone(), failed_at, noticed_at, answered_at });
         }
-        let needs_report = !is_reported && !session.streams.is_empty();
-        if needs_report {
-            session.last_break = (session.last_break.0.saturating_add(1), stream_limit);
-            let report = Break { number: session.last_break.0, subflow: id, stream_limit, cause: cause.clone() };
-            session.push_report(&Signal::Break(Box::new(report)));
-            self.report_streams(now, key, 0..stream_limit, cause, has_path);
+        if !is_reported && !session.streams.is_empty() {
+            self.announce_break(now, key, Some(id), stream_limit, cause);
         }
         self.schedule_flush(now, key, failed_at);
+    }
+
+    /// Reports the streams below `stream_limit` at both ends. The caller has the interactive channel sent.
+    pub(super) fn announce_break(
+        &mut self,
+        now: Instant,
+        key: SessionKey,
+        subflow: Option<u32>,
+        stream_limit: u64,
+        cause: &Teardown,
+    ) {
+        let session = &mut self.sessions[key];
+        let (number, subflow) = (session.last_break.0.saturating_add(1), subflow.unwrap_or(u32::MAX));
+        session.last_break = (number, stream_limit);
+        session.push_report(&Signal::Break(Box::new(Break { number, subflow, stream_limit, cause: cause.clone() })));
+        self.report_streams(now, key, 0..stream_limit, cause);
     }
 
     /// Has the interactive channel sent: at once if an application waits, and otherwise after the idle delay.
@@ -123,38 +154,30 @@ impl Engine {
                 subflow.due_progress = Some(true);
             }
         }
-        if report.number >= number {
-            let first_index = if report.number == number { reported_limit } else { 0 };
-            session.last_break = (report.number, report.stream_limit.max(first_index));
-            // A client whose uplink is down still hears this, so only a reply ends its outage.
-            let has_path = session.outage().is_none() || !self.is_client;
-            session.flush_at = match has_path {
-                false => now,
-                true if self.is_client => session.flush_at,
-                // The client knows of the break, which is all that the flush would tell it.
-                true => Instant::NEVER,
-            };
-            if report.stream_limit > first_index && session.break_allowance.refill(now) > 0 {
-                session.break_allowance.spend(1);
-                self.report_streams(now, key, first_index..report.stream_limit, &report.cause, has_path);
-            }
-            if has_path {
-                self.end_outage(now, key);
-            }
+        // A `Break` that has crossed this end's, or that exceeds the allowance, adds the streams that the last one left out.
+        let is_new = report.number > number && session.break_allowance.refill(now) > 0;
+        session.break_allowance.spend(is_new.into());
+        let first_index = if is_new { 0 } else { reported_limit };
+        session.last_break = (number.max(report.number), report.stream_limit.max(first_index));
+        // A client whose uplink is down still hears this, so only a reply ends its outage.
+        let ends_outage = report.number >= number && !self.is_client;
+        if session.outage().is_some() && !ends_outage {
+            session.flush_at = now;
+        } else if ends_outage && report.stream_limit >= session.next_stream_index {
+            // The client knows all that the flush would tell it.
+            session.flush_at = Instant::NEVER;
+        }
+        self.report_streams(now, key, first_index..report.stream_limit.max(first_index), &report.cause);
+        if ends_outage {
+            self.end_outage(now, key);
         }
     }
 
-    fn report_streams(
-        &mut self,
-        now: Instant,
-        key: SessionKey,
-        indexes: std::ops::Range<u64>,
-        cause: &Teardown,
-        has_path: bool,
-    ) {
+    /// Without an outage, the streams resume at once.
+    fn report_streams(&mut self, now: Instant, key: SessionKey, indexes: std::ops::Range<u64>, cause: &Teardown) {
         for stream in self.sessions[key].streams.range(indexes).map(|(_, &stream)| stream).collect::<Vec<_>>() {
             self.interrupt_stream(now, stream, cause);
-            if has_path {
+            if self.sessions[key].outage().is_none() {
                 self.resume_stream(now, stream);
             }
         }

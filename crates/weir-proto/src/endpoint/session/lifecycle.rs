@@ -145,12 +145,16 @@ impl Engine {
             }
             let cause = outage.cause.clone();
             session.state = SessionState::Parked(outage.clone());
-            for stream in self.get_stream_keys(key) {
-                self.streams[stream].memory.finish_transfer();
-                // The loss of a subflow that has been reported before starts an outage without a further report.
-                if self.streams[stream].phase == Phase::Open {
-                    self.interrupt_stream(now, stream, &cause);
-                }
+            let (streams, stream_limit) = (self.get_stream_keys(key), self.sessions[key].next_stream_index);
+            streams.iter().for_each(|&stream| self.streams[stream].memory.finish_transfer());
+            // A stream may have opened since the report, and the loss of a subflow that was reported before has none.
+            if streams
+                .iter()
+                .map(|&it| &self.streams[it])
+                .any(|it| it.phase == Phase::Open && it.interruption.is_none())
+            {
+                self.announce_break(now, key, None, stream_limit, &cause);
+                self.schedule_flush(now, key, failed_at);
             }
         }
         Ok(review_at)

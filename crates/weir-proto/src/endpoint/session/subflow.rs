@@ -221,6 +221,10 @@ impl Subflow {
         (self.answered_count, self.answered_at) = (self.answered_count + count, newest.sent_at);
         // An answer that has waited out the failure in a socket does not show that the circuit has survived it.
         self.is_reported &= matches!(self.state, SubflowState::Suspect(noticed_at) if newest.sent_at < noticed_at);
+        // Without a later answer, the next failure would count as the one that has been reported.
+        if self.is_reported && !self.is_awaiting_reply() {
+            self.due_progress = Some(true);
+        }
         if let SubflowState::Suspect(since) = self.state {
             self.last_recovery = (now, (self.get_overdue_time(now) + (now - since)).min(MAX_OVERDUE_TIME));
         }

@@ -12,7 +12,7 @@ use crate::{
         },
         snapshot::{SnapshotError, StateSnapshot, TransportSnapshot, WireValue, validate_part},
     },
-    wire::{Break, Lane, Signal, Teardown},
+    wire::{Lane, Teardown},
 };
 
 impl Engine {
@@ -139,15 +139,10 @@ impl Engine {
             }
         };
         streams.iter().try_for_each(|stream| self.restore_stream(now, key, stream))?;
-        let session = &mut self.sessions[key];
-        session.next_stream_index = *next_stream_index;
+        self.sessions[key].next_stream_index = *next_stream_index;
         if *state == StateSnapshot::Active && !streams.is_empty() {
             // The client reports the same break under the same number, so neither end logs it twice.
-            let (number, stream_limit) = (last_break.0.saturating_add(1), *next_stream_index);
-            session.last_break = (number, stream_limit);
-            let report = Break { number, subflow: u32::MAX, stream_limit, cause: cause.clone() };
-            session.push_report(&Signal::Break(Box::new(report)));
-            self.get_stream_keys(key).into_iter().for_each(|stream| self.interrupt_stream(now, stream, &cause));
+            self.announce_break(now, key, None, *next_stream_index, &cause);
         }
         Ok(())
     }
