@@ -59,11 +59,13 @@ impl UserPolicy {
         self.watcher.as_ref().and_then(|watcher| log_failure(watcher.add_listener(listener)));
     }
 
+    #[cfg(target_os = "linux")]
     pub fn allows_everyone(&self) -> bool {
         self.allows_everyone
     }
 
     /// Like [`Self::allows_peer`], for the open TCP socket of an application from `local` to `remote`.
+    #[cfg(target_os = "linux")]
     pub fn allows_socket(&self, local: SocketAddr, remote: SocketAddr) -> bool {
         check_owner(self.find_socket_owner(Protocol::Tcp, local, remote), Some(local))
     }
