@@ -1,6 +1,6 @@
 //! What the log holds about one name: a user with devices, a relay, a connector or an admin.
 
-use std::{fmt, sync::Arc};
+use std::{cmp::Ordering, fmt, sync::Arc};
 
 use clap::ValueEnum;
 use imbl::{OrdMap, ordmap::DiffItem};
@@ -66,8 +66,8 @@ impl From<Role> for Kind {
     }
 }
 
-/// What an admin may do, from least to most.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ValueEnum)]
+/// What an admin may do. A greater role may do all that a lesser one may, except that SCIM needs `Scim` or `Owner`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ValueEnum)]
 #[serde(rename_all = "kebab-case")]
 pub enum AdminRole {
     /// Reads everything, and changes nothing
@@ -76,6 +76,21 @@ pub enum AdminRole {
     HelpDesk,
     /// Does everything
     Owner,
+    /// Manages technicians and their groups through SCIM, and runs no command
+    Scim,
+}
+
+impl Ord for AdminRole {
+    fn cmp(&self, other: &Self) -> Ordering {
+        let get_rank = |role: &Self| (*role != Self::Scim, *role as u8);
+        get_rank(self).cmp(&get_rank(other))
+    }
+}
+
+impl PartialOrd for AdminRole {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

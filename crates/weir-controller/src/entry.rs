@@ -11,6 +11,7 @@ use weir_directory::{Name, Record, UnixSeconds, Update, decode_prefix, encode};
 use crate::{
     account::{Account, AppendedFields},
     error::Error,
+    scim::resources::ResourceRecord,
 };
 
 /// Follows each value that is decoded. An appended field that the value lacks then reads as 0, `None` or empty.
@@ -33,6 +34,7 @@ pub(crate) struct LogEntry {
     /// with the number of blocks that its branch shares with this log.
     pub merged_hashes: Vec<([u8; 32], u64)>,
     pub recoveries: Vec<Recovery>,
+    pub scim_resources: Vec<ResourceRecord>,
 }
 
 /// Without an account, it removes the name's.
@@ -57,7 +59,8 @@ impl<'de> Deserialize<'de> for AccountRecord {
 /// Lists each field of [`LogEntry`] with the kind of its records.
 macro_rules! for_each_field {
     ($operation:ident) => {
-        $operation!(accounts 0, directory 1, audit 2, marks 3, deliveries 4, replies 5, merged_hashes 6, recoveries 7)
+        $operation!(accounts 0, directory 1, audit 2, marks 3, deliveries 4, replies 5, merged_hashes 6, recoveries 7,
+            scim_resources 8)
     };
 }
 
@@ -83,6 +86,18 @@ pub(crate) struct Marks {
     /// The log continued although it may lack entries.
     pub incomplete_at: UnixSeconds,
     pub import: Import,
+    pub removals: Removals,
+}
+
+/// The technicians from whom SCIM has taken access in the current period.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Removals {
+    pub started_at: UnixSeconds,
+    pub count: usize,
+    /// The limit that an admin has set for the period, or 0.
+    pub allowance: usize,
+    /// The API token of a request that has exceeded the limit.
+    pub blocked_token: Option<Name>,
 }
 
 /// What the log's first entry took from an earlier release.

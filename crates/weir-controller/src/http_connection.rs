@@ -1,8 +1,8 @@
-//! Serves the one HTTP request of a connection. Heartbeats let a caller tell a slow replica from a frozen one.
+//! Serves the HTTP requests of a connection. Heartbeats let a caller tell a slow replica from a frozen one.
 
 use std::{convert::Infallible, future::pending, pin::pin};
 
-use futures_util::stream;
+use futures_util::{FutureExt, stream};
 use http_body_util::{Either, Full, StreamBody};
 use hyper::{
     Response,
@@ -64,6 +64,15 @@ pub(crate) async fn serve_request<Answer: Future<Output = Response<Bytes>>>(
         result = builder.serve_connection(TokioIo::new(stream), service) => result,
         result = async { send_response.await; pending().await } => result,
     }
+}
+
+/// Serves requests, without heartbeats, until a response has `Connection: close`.
+pub(crate) async fn serve_requests<Answer: Future<Output = Response<Bytes>>>(
+    stream: impl AsyncRead + AsyncWrite + Unpin,
+    answer_request: impl Fn(Request) -> Answer,
+) -> hyper::Result<()> {
+    let service = service_fn(|request| answer_request(request).map(|it| Ok::<_, Infallible>(it.map(Full::new))));
+    http1::Builder::new().max_buf_size(MAX_BUFFER_SIZE).serve_connection(TokioIo::new(stream), service).await
 }
 
 #[cfg(test)]

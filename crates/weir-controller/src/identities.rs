@@ -266,7 +266,7 @@ impl Transaction<'_> {
         }
     }
 
-    fn set_memberships(&mut self, name: &Name, account: Account, line: Option<u64>) -> Result<(), Refusal> {
+    pub fn set_memberships(&mut self, name: &Name, account: Account, line: Option<u64>) -> Result<(), Refusal> {
         check_group_count(account.get_effective_groups().len()).map_err(|message| refuse_input(line, message))?;
         if account.devices.is_empty()
             || self.get_account(name).is_none_or(|it| it.get_effective_groups() != account.get_effective_groups())

@@ -37,6 +37,7 @@ mod postgresql;
 mod reconciliation;
 mod recovery;
 mod replication;
+pub mod scim;
 mod server;
 mod snapshot;
 mod staff;

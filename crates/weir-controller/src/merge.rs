@@ -42,6 +42,7 @@ impl Transaction<'_> {
         self.merge_topology(base, &own, head, recovery);
         self.contents.keep_revocations(other.contents);
         self.merge_accounts(base, [&own, &other], recovery);
+        self.entry.scim_resources.extend(self.base.scim.merge_changes(&base.scim, &head.scim));
         self.contents.restamp_differences(other.contents);
 
         self.marks.topology_version = marks.topology_version.max(head.marks.topology_version);

@@ -1,16 +1,20 @@
 //! The HTTPS API: accepts connections, authenticates callers and dispatches requests.
 
-use std::{net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    net::SocketAddr,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use http_body_util::{BodyExt, Limited};
 use hyper::{
     Response, StatusCode,
     body::Bytes,
-    header::{AUTHORIZATION, USER_AGENT},
+    header::{AUTHORIZATION, CONNECTION, HeaderValue, USER_AGENT},
 };
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::{
-    sync::{Semaphore, watch},
+    sync::{Mutex, Semaphore, watch},
     time::timeout,
 };
 use weir_directory::{AdmissionError, Endorsement, Name, Role, Signed, SignedCredential, StateDirectory, VerifyingKey};
@@ -37,10 +41,11 @@ use crate::{
     enrollment_queue::{CredentialRequest, EnrollmentQueue},
     error::{Error, refuse_input},
     freshness::CheckSchedule,
-    http_connection::{Request, serve_request},
+    http_connection::{Request, serve_request, serve_requests},
     maintenance::Maintenance,
     metrics::Metrics,
     oidc::Logins,
+    scim::{RequestStart, is_scim_path},
 };
 
 const MAX_ENROLL_REQUEST_SIZE: usize = 1024;
@@ -173,23 +178,32 @@ async fn run_until_stopped(mut stop_receiver: watch::Receiver<()>, connection: i
 }
 
 async fn serve_json_connection(shared: Arc<Shared>, stream: HttpsStream, permit: HandshakePermit) {
-    let answer_request = |request: Request| async {
-        let (endpoint, response) = match is_console_path(request.uri().path()) {
-            true => (
-                "console",
-                shared.controller.answer_console_request(request, Transport::Https, || permit.release()).await,
-            ),
-            false => ("api", shared.controller.answer_json_request(request, || permit.release()).await),
+    let (controller, permit) = (&shared.controller, &permit);
+    let get_start = || RequestStart { time: Instant::now(), version: controller.get_snapshot().version() };
+    let (opened_at, next_start) = (Instant::now(), Mutex::new(get_start()));
+    let answer_request = async |request: Request| {
+        let (path, mut start) = (request.uri().path(), next_start.lock().await);
+        let (endpoint, mut response) = if is_console_path(path) {
+            ("console", controller.answer_console_request(request, Transport::Https, || permit.release()).await)
+        } else if is_scim_path(path) {
+            ("scim", controller.answer_scim_request(request, *start, || permit.release()).await)
+        } else {
+            ("api", controller.answer_json_request(request, || permit.release()).await)
         };
         let label = match response.status() {
-            StatusCode::OK | StatusCode::SEE_OTHER => "ok",
             StatusCode::SERVICE_UNAVAILABLE => "unavailable",
-            _ => "refused",
+            status if status.is_client_error() => "refused",
+            _ => "ok",
         };
         shared.metrics.requests.get_or_create(&[("endpoint", endpoint), ("result", label)]).inc();
+        // An import is one request for each user.
+        if endpoint != "scim" || label != "ok" || opened_at.elapsed() >= ADMIN_TIMEOUT {
+            response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+        }
+        *start = get_start();
         response
     };
-    if let Err(error) = serve_request(stream, |request| (false, answer_request(request))).await {
+    if let Err(error) = serve_requests(stream, answer_request).await {
         tracing::debug!(event = "connection_failed", %error);
     }
 }

@@ -12,6 +12,7 @@ use crate::{
     entry::{AccountRecord, Delivery, LogEntry, Marks, Recovery},
     error::Error,
     key_file::KeyFile,
+    scim::resources::Resources,
 };
 
 /// Longer than a node's report counts as recent.
@@ -38,6 +39,7 @@ pub(crate) struct Snapshot {
     pub grant_expiries: OrdSet<(UnixSeconds, Name)>,
     /// The account that each user of the identity provider signs in to.
     pub subjects: OrdMap<Arc<Subject>, Name>,
+    pub scim: Resources,
     pub recovery: Option<Arc<Recovery>>,
     pub blocks: Vector<BlockSummary>,
     /// The version and issue time of `directory`, of the recent ones, and of the one before those.
@@ -68,6 +70,7 @@ impl Snapshot {
             group_ids: OrdSet::new(),
             grant_expiries: OrdSet::new(),
             subjects: OrdMap::new(),
+            scim: Resources::default(),
             recovery: None,
             blocks: Vector::new(),
             history: Vec::new(),
@@ -162,12 +165,14 @@ impl Snapshot {
                 self.subjects.remove(&old_subject);
             }
             self.subjects.extend(subject.map(|subject| (subject, name.clone())));
+            self.scim.update_memberships(previous.as_deref(), account.as_deref());
             for grant in previous.iter().flat_map(|it| &it.grants) {
                 self.grant_expiries.remove(&(grant.expires_at, name.clone()));
             }
             let grants = account.iter().flat_map(|it| &it.grants);
             self.grant_expiries.extend(grants.map(|grant| (grant.expires_at, name.clone())));
         }
+        entry.scim_resources.iter().for_each(|record| self.scim.apply_record(record));
         for (command_id, delivery) in &entry.deliveries {
             match delivery {
                 Some(delivery) => self.deliveries.insert(*command_id, delivery.clone()),

@@ -30,9 +30,9 @@ pub struct SyncRequest {
 }
 
 impl SyncRequest {
-    /// Sets the missing limits for a run that nobody confirms: 10, or 5% of the rows if that is more.
+    /// Sets the missing limits for a run that nobody confirms.
     pub(crate) fn with_default_limits(self) -> Self {
-        let limit = Some((self.roster.invitees.len() / 20).max(10));
+        let limit = Some(compute_default_limit(self.roster.invitees.len()));
         Self {
             max_revocations: self.max_revocations.or(limit),
             max_grants: self.max_grants.or(limit),
@@ -40,6 +40,11 @@ impl SyncRequest {
             ..self
         }
     }
+}
+
+/// Returns how many of `technician_count` a job that nobody watches may change: 10, or 5% if that is more.
+pub(crate) fn compute_default_limit(technician_count: usize) -> usize {
+    (technician_count / 20).max(10)
 }
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -117,6 +122,10 @@ impl Transaction<'_> {
         let describe_groups = |groups: &[GroupId]| format!("groups [{}]", join_names(&group_names.get_names(groups)));
         let mut returning_count = 0;
         for (invitee @ Invitee { name, .. }, _, groups) in staff {
+            // Two sources would undo each other's changes.
+            if self.get_account(name).is_some_and(|account| account.get_scim_id().is_some()) {
+                continue;
+            }
             let (account, is_revoked) = (self.get_account(name).filter(|it| !it.is_revoked), self.is_revoked(name));
             if is_revoked && !allow_reinstatement {
                 plan.reply.revoked.push(name.clone());
@@ -153,7 +162,10 @@ impl Transaction<'_> {
                 usize::from(groups.iter().any(|id| account.is_none_or(|it| !it.get_intended_groups().contains(id))));
         }
         let listed: HashSet<_> = staff.iter().map(|(invitee, ..)| &invitee.name).collect();
-        let technicians = self.accounts.iter().filter(|(_, it)| it.get_active_kind() == Some(Kind::Technician));
+        let technicians = self
+            .accounts
+            .iter()
+            .filter(|(_, it)| it.get_active_kind() == Some(Kind::Technician) && it.get_scim_id().is_none());
         let mut technician_count = 0;
         for (name, account) in technicians.inspect(|_| technician_count += 1).filter(|it| !listed.contains(it.0)) {
             let before = Some(describe_groups(account.get_intended_groups()));

@@ -85,6 +85,7 @@ pub enum AdminRequest {
     SetGrant { name: Name, group: Name, duration: Option<Duration> },
     Recover { approval: Approval<Vec<Change>> },
     Link { name: Name, subject: Option<String> },
+    AllowRemovals { count: usize },
 }
 
 impl AdminRequest {

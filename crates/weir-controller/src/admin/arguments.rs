@@ -89,6 +89,8 @@ pub enum AdminCommand {
         #[arg(long, conflicts_with = "subject")]
         none: bool,
     },
+    /// Let SCIM take access from this many technicians within the next day
+    AllowRemovals { count: u32 },
     /// List devices, with their versions and last contacts
     Devices {
         /// Only the devices of this technician

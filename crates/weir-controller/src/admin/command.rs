@@ -146,6 +146,10 @@ impl AdminRun<'_> {
                 let confirmation = format!("{name} can {} sign in.", if none { "no longer" } else { "now" });
                 (AdminRequest::Link { name, subject }, Some(confirmation))
             }
+            AdminCommand::AllowRemovals { count } => {
+                let confirmation = format!("SCIM may take access from {count} technicians within the next day.");
+                (AdminRequest::AllowRemovals { count: count as usize }, Some(confirmation))
+            }
             AdminCommand::Devices { name } => (AdminRequest::ListDevices { name }, None),
             AdminCommand::Grant { name, group, duration, .. } => {
                 let confirmation = match duration.map(humantime::format_duration) {

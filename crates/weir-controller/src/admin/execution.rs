@@ -264,6 +264,7 @@ impl Transaction<'_> {
             }
             (AdminRequest::RevokeDevice { name, device }, _) => self.revoke_device(name, device)?,
             (AdminRequest::Link { name, subject }, _) => self.link_subject(name, subject.as_deref())?,
+            (AdminRequest::AllowRemovals { count }, _) => self.allow_removals(*count),
             (AdminRequest::AddToken { name, role, secret_hash, lifetime }, _) => {
                 let lifetime = lifetime.unwrap_or(self.config.admin_credential_lifetime);
                 check_lifetime("the token lifetime", lifetime).map_err(Refusal::InvalidRequest)?;

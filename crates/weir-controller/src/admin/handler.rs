@@ -1,8 +1,7 @@
 //! The controller's side of `weir admin`: the certificate, the catch-up and the network's status around each command.
 
 use super::{
-    api::{AdminCertificate, AdminReply, AdminRequest, AdminResponse, RequestOptions, SKIP_CONTEXT},
-    authentication::check_admin,
+    api::{AdminCertificate, AdminReply, AdminRequest, AdminResponse, AdminRole, RequestOptions, SKIP_CONTEXT},
     authorization::Principal,
     execution::Command,
 };
@@ -25,7 +24,7 @@ impl Controller {
     ) -> Result<AdminResponse, Error> {
         // The admin may have been revoked through another replica.
         self.refresh_snapshot().await?;
-        check_admin(&self.get_snapshot(), certificate)?;
+        Principal::Certificate(certificate).require_role(&self.get_snapshot(), AdminRole::Auditor, "this command")?;
         let mut is_replicated = true;
         let reply = match request {
             AdminRequest::GetStatus => AdminReply::Problems(self.find_problems().await?),

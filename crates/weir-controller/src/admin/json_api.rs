@@ -3,8 +3,8 @@
 use data_encoding::BASE64;
 use http_body_util::{BodyExt, Limited};
 use hyper::{
-    Response, StatusCode,
-    body::{Body, Bytes},
+    HeaderMap, Response, StatusCode,
+    body::{Body, Bytes, Incoming},
     header::{ALLOW, AUTHORIZATION, CACHE_CONTROL, CONTENT_TYPE, HeaderValue, WWW_AUTHENTICATE},
 };
 use serde_json::{Value, json};
@@ -25,9 +25,9 @@ const MAX_BODY_SIZE: usize = 64 << 20;
 /// `false` if the request has made a change that fewer than half of the relays hold.
 const REPLICATION_HEADER: &str = "weir-replicated";
 
-struct Failure {
-    status: StatusCode,
-    message: String,
+pub(crate) struct Failure {
+    pub status: StatusCode,
+    pub message: String,
     allowed_methods: Option<&'static str>,
 }
 
@@ -88,20 +88,11 @@ impl Controller {
         }
     }
 
-    async fn run_json_request(
-        &self,
-        request: Request,
-        record_authentication: impl FnOnce(),
-    ) -> Result<Response<Bytes>, Failure> {
+    pub(crate) async fn authenticate_bearer(&self, headers: &HeaderMap) -> Result<ApiToken, Failure> {
         if self.config.certificate_file.is_none() {
             return Err(Failure::new(StatusCode::NOT_FOUND, "the API needs controller.certificate_file"));
         }
-        if request.uri().path() == NETWORK_DOCUMENT_PATH && self.config.oidc.is_some() {
-            let authority = &self.get_snapshot().authority;
-            let (controllers, key) = (authority.controllers.clone(), BASE64.encode(&authority.chain().newest_key().0));
-            return Ok(create_response(StatusCode::OK, &json!(NetworkDocument { controllers, key })));
-        }
-        let header = request.headers().get(AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' '));
+        let header = headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' '));
         let token = header
             .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
             .and_then(|it| ApiToken::parse(it.1.trim()));
@@ -111,18 +102,26 @@ impl Controller {
         self.refresh_snapshot().await?;
         self.wait_for_startup().await.map_err(Error::from)?;
         token.check(&self.get_snapshot()).map_err(Error::from)?;
+        Ok(token)
+    }
+
+    async fn run_json_request(
+        &self,
+        request: Request,
+        record_authentication: impl FnOnce(),
+    ) -> Result<Response<Bytes>, Failure> {
+        if request.uri().path() == NETWORK_DOCUMENT_PATH && self.config.oidc.is_some() {
+            let authority = &self.get_snapshot().authority;
+            let (controllers, key) = (authority.controllers.clone(), BASE64.encode(&authority.chain().newest_key().0));
+            return Ok(create_response(StatusCode::OK, &json!(NetworkDocument { controllers, key })));
+        }
+        let token = self.authenticate_bearer(request.headers()).await?;
         record_authentication();
         // A command that commits while the body is read counts as later.
         let start_version = self.get_snapshot().version();
 
         let (head, body) = request.into_parts();
-        let describe_size = || {
-            Failure::new(StatusCode::PAYLOAD_TOO_LARGE, format!("the body exceeds {MAX_BODY_SIZE} bytes, or is cut"))
-        };
-        if body.size_hint().lower() > MAX_BODY_SIZE as u64 {
-            return Err(describe_size());
-        }
-        let body = Limited::new(body, MAX_BODY_SIZE).collect().await.map_err(|_| describe_size())?.to_bytes();
+        let body = read_body(body).await?;
         let request = parse_request(&head.method, head.uri.path_and_query().map_or("", |it| it.as_str()), &body)?;
         let command =
             Command { principal: Principal::Token(&token), options: RequestOptions::default(), start_version };
@@ -171,7 +170,16 @@ impl Controller {
     }
 }
 
-fn create_response(status: StatusCode, value: &Value) -> Response<Bytes> {
+pub(crate) async fn read_body(body: Incoming) -> Result<Bytes, Failure> {
+    let describe_size =
+        || Failure::new(StatusCode::PAYLOAD_TOO_LARGE, format!("the body exceeds {MAX_BODY_SIZE} bytes, or is cut"));
+    if body.size_hint().lower() > MAX_BODY_SIZE as u64 {
+        return Err(describe_size());
+    }
+    Ok(Limited::new(body, MAX_BODY_SIZE).collect().await.map_err(|_| describe_size())?.to_bytes())
+}
+
+pub(crate) fn create_response(status: StatusCode, value: &Value) -> Response<Bytes> {
     let mut response = Response::new(Bytes::from(format!("{value}\n")));
     *response.status_mut() = status;
     response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/json"));

@@ -2,7 +2,7 @@
 
 mod access;
 pub mod api;
-mod api_token;
+pub(crate) mod api_token;
 mod arguments;
 mod authentication;
 mod authorization;
@@ -12,7 +12,7 @@ pub mod console;
 mod credential;
 mod execution;
 mod handler;
-mod json_api;
+pub(crate) mod json_api;
 pub mod json_routes;
 mod offline;
 mod output;

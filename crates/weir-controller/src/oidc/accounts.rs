@@ -11,6 +11,7 @@ use crate::{
     error::refuse_input,
     identities::{Invitee, check_group_count, join_names},
     invitation::MAX_DEVICE_COUNT,
+    scim::resources::{IndexKey, ResourceKind},
     transaction::Transaction,
 };
 
@@ -139,7 +140,16 @@ impl Transaction<'_> {
     }
 
     fn find_linked_name(&self, subject: &Subject) -> Option<Name> {
-        self.new_subjects.get(subject).or(self.base.subjects.get(subject)).cloned()
+        let linked = self.new_subjects.get(subject).or(self.base.subjects.get(subject));
+        // The first login of a SCIM user links its account, so another issuer's subject cannot join it afterwards.
+        linked.cloned().or_else(|| {
+            let id =
+                self.base.scim.find_ids(ResourceKind::User, IndexKey::ExternalId(subject.id.as_str().into())).next()?;
+            let name = self.base.scim.get_resource(ResourceKind::User, id)?.name.clone()?;
+            self.get_account(&name)
+                .filter(|it| it.get_scim_id() == Some(id) && it.get_subject().is_none())
+                .map(|_| name)
+        })
     }
 
     fn find_or_create_account(&self, admission: &Admission) -> Result<(Name, Account), Refusal> {

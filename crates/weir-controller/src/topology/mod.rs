@@ -73,6 +73,7 @@ impl Transaction<'_> {
         };
         let ids = subjects.into_iter().map(assign_id).collect();
         replace_contents(&mut self.contents, topology, ids);
+        self.fill_new_groups()?;
         self.marks.topology_version = self.entry.version;
 
         let mut changes = compare_contents(previous, &self.contents);

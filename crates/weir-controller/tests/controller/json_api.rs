@@ -9,25 +9,30 @@ use tokio::{
     net::TcpStream,
 };
 use tokio_rustls::TlsConnector;
+use weir_controller::OidcConfig;
 use weir_directory::AdmissionError;
 
 use crate::support::*;
 
-struct Api {
-    network: Network,
+pub struct Api {
+    pub network: Network,
     connector: TlsConnector,
     _directory: TempDir,
 }
 
 impl Api {
-    async fn start() -> Self {
+    pub async fn start() -> Self {
+        Self::start_with(None).await
+    }
+
+    pub async fn start_with(oidc: Option<OidcConfig>) -> Self {
         let (directory, generated) =
             (tempfile::tempdir().unwrap(), rcgen::generate_simple_self_signed(["controller.test".into()]).unwrap());
         let [certificate_path, key_path] = ["certificate.pem", "key.pem"].map(|name| directory.path().join(name));
         fs::write(&certificate_path, generated.cert.pem()).unwrap();
         fs::write(&key_path, generated.signing_key.serialize_pem()).unwrap();
         let network = Network::start_with(1, |config| {
-            (config.certificate_file, config.key_file) = (Some(certificate_path), Some(key_path))
+            (config.certificate_file, config.key_file, config.oidc) = (Some(certificate_path), Some(key_path), oidc)
         })
         .await;
         let mut roots = rustls::RootCertStore::empty();
@@ -37,22 +42,29 @@ impl Api {
         Self { network, connector: Arc::new(config.with_no_client_auth()).into(), _directory: directory }
     }
 
-    async fn add_token(&self, arguments: &str) -> String {
+    pub async fn add_token(&self, arguments: &str) -> String {
         self.network.run_admin(&format!("add-token {arguments}")).await.unwrap().trim().into()
     }
 
     /// `line` is a method and a path below the API's root. A `body` of `null` is left out.
-    async fn send_request(&self, token: &str, line: &str, body: Value) -> (u16, Value) {
+    pub async fn send_request(&self, token: &str, line: &str, body: Value) -> (u16, Value) {
+        self.send_request_below("/api/v1/", token, line, body).await
+    }
+
+    pub async fn send_request_below(&self, root: &str, token: &str, line: &str, body: Value) -> (u16, Value) {
         let socket = TcpStream::connect(self.network.addresses[0]).await.unwrap();
         let mut stream = self.connector.connect("controller.test".try_into().unwrap(), socket).await.unwrap();
         let (line, body) =
-            (line.replacen(' ', " /api/v1/", 1), if body.is_null() { String::new() } else { body.to_string() });
-        let headers =
-            format!("Host: controller.test\r\nAuthorization: Bearer {token}\r\nContent-Length: {}", body.len());
+            (line.replacen(' ', &format!(" {root}"), 1), if body.is_null() { String::new() } else { body.to_string() });
+        let headers = format!(
+            "Host: controller.test\r\nConnection: close\r\nAuthorization: Bearer {token}\r\nContent-Length: {}",
+            body.len()
+        );
         stream.write_all(format!("{line} HTTP/1.1\r\n{headers}\r\n\r\n{body}").as_bytes()).await.unwrap();
         let mut response = String::new();
         stream.read_to_string(&mut response).await.unwrap();
-        (response[9..12].parse().unwrap(), response.split_once("\r\n\r\n").unwrap().1.parse().unwrap())
+        let body = response.split_once("\r\n\r\n").unwrap().1;
+        (response[9..12].parse().unwrap(), if body.is_empty() { Value::Null } else { body.parse().unwrap() })
     }
 
     async fn require_success(&self, token: &str, line: &str, body: Value) -> Value {

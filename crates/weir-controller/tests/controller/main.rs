@@ -25,6 +25,7 @@ mod renewal;
 mod replicas;
 mod roaming_timeout;
 mod roles;
+mod scim;
 mod staff;
 mod storage_faults;
 mod support;

@@ -19,5 +19,6 @@ mod recovery;
 mod renewal;
 mod replicas;
 mod revocation;
+mod scim;
 #[cfg(target_os = "linux")]
 mod upgrade;

@@ -1,0 +1,12 @@
+//! SCIM 2.0 (RFC 7643 and 7644), by which an identity provider manages the technicians and their groups.
+
+mod failure;
+pub mod filter;
+mod patch;
+mod provisioning;
+mod query;
+pub(crate) mod resources;
+mod routes;
+mod schema;
+
+pub(crate) use routes::{RequestStart, is_scim_path};

@@ -1,0 +1,332 @@
+//! SCIM, with a compliance client and with the requests that Entra ID and Okta document.
+
+use serde_json::{Value, json};
+use weir_directory::AdmissionError;
+
+use crate::{
+    json_api::Api,
+    merge::{restore_and_fork, restore_and_recover},
+    staff::sync_rows,
+    support::{provider::Provider, *},
+};
+
+struct Scim {
+    api: Api,
+    token: String,
+}
+
+impl Scim {
+    async fn start(provider: Option<&Provider>) -> Self {
+        let api = Api::start_with(provider.map(Provider::create_config)).await;
+        Self { token: api.add_token("provider --role scim").await, api }
+    }
+
+    async fn send_request(&self, line: &str, body: Value) -> (u16, Value) {
+        self.api.send_request_below("/scim/v2/", &self.token, line, body).await
+    }
+
+    async fn require_success(&self, line: &str, body: Value) -> Value {
+        let (status, reply) = self.send_request(line, body).await;
+        assert!(status < 300, "{line}: {reply}");
+        reply
+    }
+
+    /// Returns the resource's path.
+    async fn create_resource(&self, endpoint: &str, body: Value) -> String {
+        format!("{endpoint}/{}", self.require_success(&format!("POST {endpoint}"), body).await["id"].as_str().unwrap())
+    }
+
+    async fn create_user(&self, name: &str) -> String {
+        self.create_resource("Users", json!({ "userName": name, "externalId": format!("id-{name}") })).await
+    }
+
+    async fn create_group(&self, name: &str, users: &[String]) -> String {
+        self.create_resource("Groups", json!({ "displayName": name, "members": format_members(users) })).await
+    }
+
+    async fn patch_resource(&self, path: &str, operations: Value) -> (u16, Value) {
+        let operations = if operations.is_array() { operations } else { json!([operations]) };
+        self.send_request(&format!("PATCH {path}"), json!({ "Operations": operations })).await
+    }
+
+    async fn count_matches(&self, endpoint: &str, filter: &str) -> u64 {
+        let filter: String = url::form_urlencoded::byte_serialize(filter.as_bytes()).collect();
+        self.require_success(&format!("GET {endpoint}?filter={filter}"), Value::Null).await["totalResults"]
+            .as_u64()
+            .unwrap()
+    }
+
+    async fn get_groups(&self, name: &str) -> Value {
+        let identities = self.api.network.query_admin("list").await;
+        identities.as_array().unwrap().iter().find(|row| row["name"] == name).unwrap()["groups"].clone()
+    }
+}
+
+fn get_id(path: &str) -> &str {
+    path.split_once('/').unwrap().1
+}
+
+fn format_members(users: &[String]) -> Value {
+    users.iter().map(|path| json!({ "$ref": null, "value": get_id(path) })).collect()
+}
+
+fn create_activation(is_active: bool) -> Value {
+    json!({ "op": "replace", "value": { "active": is_active } })
+}
+
+#[tokio::test]
+async fn compliance_client_finds_no_error() {
+    let scim = Scim::start(None).await;
+    let url = format!("https://{}/scim/v2", scim.api.network.addresses[0]);
+    let mut command = tokio::process::Command::new("/var/cache/weir-test-identity/python/bin/scim2");
+    command.env_clear().args([
+        "--url",
+        &url,
+        "--no-verify",
+        "-h",
+        &format!("Authorization: Bearer {}", scim.token),
+        "test",
+    ]);
+    let output = command.output().await.unwrap();
+    let text = String::from_utf8_lossy(&output.stdout) + String::from_utf8_lossy(&output.stderr);
+    let results: Vec<_> = text.lines().skip(1).filter(|line| !line.starts_with(' ')).collect();
+    println!("checks: {}", results.len());
+    assert!(
+        output.status.success() && results.len() > 100 && results.iter().all(|it| it.starts_with("SUCCESS")),
+        "{text}"
+    );
+}
+
+#[tokio::test]
+async fn requests_of_entra_id_manage_a_technician() {
+    let scim = Scim::start(None).await;
+    let enterprise = "urn:ietf:params:scim:schemas:extension:enterprise:2.0:User";
+    let body = json!({
+        "externalId": "0a21f0f2", "userName": "Ada@example.com", "active": true, "roles": [], "meta": { "resourceType": "User" },
+        "name": { "givenName": "Ada", "familyName": "Byron" }, enterprise: { "department": "Field" },
+    });
+    let users = [scim.create_resource("Users", body).await, scim.create_user("bo").await, scim.create_user("cy").await];
+    let operations = json!([
+        { "op": "Replace", "path": "emails[type eq \"work\"].value", "value": "first@example.com" },
+        { "op": "Add", "path": "phoneNumbers[type eq \"mobile\"].value", "value": "1" },
+        { "op": "Add", "path": format!("{enterprise}:manager"), "value": "2" },
+        { "op": "replace", "value": { "name.familyName": "Lovelace", "emails[type eq \"work\"].value": "Al@example.com" } },
+    ]);
+    let (_, user) = scim.patch_resource(&users[0], operations).await;
+    assert_eq!(user["name"], json!({ "givenName": "Ada", "familyName": "Lovelace" }));
+    assert_eq!(user["emails"], json!([{ "type": "work", "value": "Al@example.com" }]));
+
+    let group = scim.create_group("Field", &[]).await;
+    let edit_members = async |operation, users| {
+        scim.patch_resource(&group, json!({ "op": operation, "path": "members", "value": format_members(users) }))
+            .await
+            .0
+    };
+    assert_eq!([edit_members("Add", &users).await, edit_members("Remove", &users[1..2]).await], [204; 2]);
+    scim.patch_resource(
+        &group,
+        json!({ "op": "remove", "path": format!("members[value eq \"{}\"]", get_id(&users[2])) }),
+    )
+    .await;
+    assert_eq!(
+        [scim.get_groups("ada@example.com").await, scim.get_groups("bo").await, scim.get_groups("cy").await],
+        [json!(["field"]), json!([]), json!([])]
+    );
+    for (user, expected_count) in users.iter().zip([1, 0]) {
+        let filter = format!("id eq \"{}\" and members eq \"{}\"", get_id(&group), get_id(user));
+        assert_eq!(scim.count_matches("Groups", &filter).await, expected_count);
+    }
+    let reply = scim
+        .require_success("GET Groups?excludedAttributes=members&filter=displayName%20eq%20%22field%22", Value::Null)
+        .await;
+    assert_eq!((&reply["Resources"][0]["displayName"], reply["Resources"][0].get("members")), (&json!("Field"), None));
+
+    let (ada, mut relay) =
+        (scim.api.network.add_node("ada@example.com").await, scim.api.network.add_node("relay-0").await);
+    assert!(relay.is_authorized(&ada, "tickets"));
+    scim.patch_resource(&users[0], json!({ "op": "Replace", "path": "active", "value": "False" })).await;
+    relay.synchronize_directory().await;
+    assert_eq!(relay.admit_node(&ada), Err(AdmissionError::Revoked));
+    for filter in [
+        "userName eq \"ada@example.com\"",
+        "externalId eq \"0a21f0f2\"",
+        "emails[type eq \"work\"].value eq \"al@example.com\"",
+    ] {
+        assert_eq!(scim.count_matches("Users", filter).await, 1, "{filter}");
+    }
+    assert_eq!(scim.send_request(&format!("DELETE {}", users[0]), Value::Null).await.0, 204);
+    assert_eq!(scim.send_request(&format!("GET {}", users[0]), Value::Null).await.0, 404);
+    assert_eq!(scim.require_success(&format!("GET {group}"), Value::Null).await["members"], json!([]));
+}
+
+#[tokio::test]
+async fn requests_of_okta_manage_a_technician_who_signs_in() {
+    let provider = Provider::start().await;
+    let scim = Scim::start(Some(&provider)).await;
+    let (network, mut relay) = (&scim.api.network, scim.api.network.add_node("relay-0").await);
+    let mut body =
+        json!({ "userName": "ada", "externalId": "00u1", "password": "1mz050nq", "groups": [], "active": true });
+    let users = [scim.create_resource("Users", body.clone()).await, scim.create_user("bo").await];
+    assert_eq!(scim.send_request("POST Users", json!({ "userName": "ADA" })).await.1["scimType"], "uniqueness");
+    assert_eq!(scim.send_request("POST Users", json!({ "userName": "cy", "externalId": "00u1" })).await.0, 409);
+    let page = scim.require_success("GET Users?startIndex=2&count=100", Value::Null).await;
+    assert_eq!(
+        [&page["totalResults"], &page["itemsPerPage"], &page["Resources"][0]["userName"]],
+        [&json!(2), &json!(1), &json!("bo")]
+    );
+    assert!(!scim.require_success("GET Users", Value::Null).await.to_string().contains("1mz050nq"));
+
+    let group = scim.create_group("field", &users).await;
+    provider.set_claims("00u1", json!({}));
+    let ada = provider.sign_in(network, "00u1", "ada").await.unwrap();
+    scim.patch_resource(&group, json!({ "op": "replace", "value": { "id": get_id(&group), "displayName": "Ops" } }))
+        .await;
+    relay.synchronize_directory().await;
+    assert!(relay.is_authorized(&ada, "ssh"));
+    scim.patch_resource(&group, json!({ "op": "replace", "path": "members", "value": format_members(&users[1..]) }))
+        .await;
+    relay.synchronize_directory().await;
+    assert!(!relay.is_authorized(&ada, "tickets"));
+
+    body["active"] = false.into();
+    scim.require_success(&format!("PUT {}", users[0]), body).await;
+    scim.require_success(&format!("PUT {}", users[0]), json!({ "userName": "renamed", "externalId": "00u1" })).await;
+    assert!(provider.sign_in(network, "00u1", "ada").await.unwrap_err().contains("revoked"));
+    scim.patch_resource(&users[0], create_activation(true)).await;
+    let returned = provider.sign_in(network, "00u1", "ada").await.unwrap();
+    relay.synchronize_directory().await;
+    assert_eq!([relay.admit_node(&ada), relay.admit_node(&returned)], [Err(AdmissionError::Revoked), Ok(())]);
+    scim.patch_resource(&users[0], json!({ "op": "replace", "path": "externalId", "value": "00u2" })).await;
+    relay.synchronize_directory().await;
+    assert_eq!(relay.admit_node(&returned), Err(AdmissionError::Revoked));
+    assert!(provider.sign_in(network, "00u1", "other").await.unwrap_err().contains("no user"));
+}
+
+#[tokio::test]
+async fn provider_takes_over_technicians_and_nothing_else() {
+    let provider = Provider::start().await;
+    let scim = Scim::start(Some(&provider)).await;
+    let network = &scim.api.network;
+    network.add_node("ada --group field").await;
+    for command in ["invite leaver other", "revoke leaver", "revoke --force stranger", "link linked 7"] {
+        network.run_admin(command).await.unwrap();
+    }
+    let version = network.get_version().await;
+    let mut users = Vec::new();
+    for name in ["ada", "leaver", "stranger", "admin", "relay-0", "ada!", "Zoë#EXT#@example.com"] {
+        users.push(scim.create_user(name).await);
+    }
+    scim.create_group("Field", &users[..1]).await;
+    scim.create_resource("Users", json!({ "userName": "inactive", "active": false })).await;
+    assert_eq!(network.get_version().await, version, "an import changes the directory");
+    assert_eq!(scim.send_request("POST Users", json!({ "userName": "linked", "externalId": "8" })).await.0, 409);
+    assert_eq!(scim.send_request("POST Groups", json!({ "displayName": "field!" })).await.0, 409);
+    for is_active in [false, true] {
+        for user in &users[1..] {
+            assert_eq!(scim.patch_resource(user, create_activation(is_active)).await.0, 200);
+        }
+    }
+    sync_rows(network, "linked,ops", "--yes").await.unwrap();
+    for (names, expected_state) in [
+        (&["ada", "admin"][..], "enrolled"),
+        (&["leaver", "stranger", "inactive", "other"], "revoked"),
+        (&["admin-2", "relay-0-2", "ada-2", "zo-ext-@example.com"], "not-invited"),
+    ] {
+        for name in names {
+            assert_eq!(network.get_state(name).await, expected_state, "{name}");
+        }
+    }
+
+    scim.create_group("Night Shift", &users[..1]).await;
+    network.apply_topology(&TOPOLOGY.replacen("\"ops\"", "\"ops\", \"night-shift\"", 1)).await.unwrap();
+    assert_eq!(scim.get_groups("ada").await, json!(["field", "night-shift"]));
+    scim.require_success(&format!("DELETE {}", users[0]), Value::Null).await;
+    scim.create_user("ada").await;
+    assert_eq!((network.get_state("ada").await, scim.get_groups("ada").await), ("not-invited".into(), json!([])));
+
+    assert_eq!(scim.api.send_request(&scim.token, "GET identities", Value::Null).await.0, 403);
+    let token = scim.api.add_token("desk --role help-desk").await;
+    assert_eq!(scim.api.send_request_below("/scim/v2/", &token, "GET Users", Value::Null).await.0, 403);
+    network.run_admin("revoke provider").await.unwrap();
+    assert_eq!(scim.send_request("GET Users", Value::Null).await.0, 401);
+}
+
+#[tokio::test]
+async fn mass_removal_waits_for_an_admin() {
+    let scim = Scim::start(None).await;
+    let (network, mut users) = (&scim.api.network, Vec::new());
+    for index in 0..25 {
+        users.push(scim.create_user(&format!("user-{index}")).await);
+    }
+    let group = scim.create_group("field", &users).await;
+    for (method, body) in [
+        ("DELETE", Value::Null),
+        ("PUT", json!({ "displayName": "field" })),
+        ("PATCH", json!({ "Operations": [{ "op": "remove", "path": "members" }] })),
+        ("PATCH", json!({ "Operations": [{ "op": "replace", "path": "displayName", "value": "other" }] })),
+    ] {
+        assert_eq!(scim.send_request(&format!("{method} {group}"), body).await.0, 429);
+    }
+    for (index, user) in users[..11].iter().enumerate() {
+        assert_eq!(scim.patch_resource(user, create_activation(false)).await.0, if index < 10 { 200 } else { 429 });
+    }
+    assert_eq!(scim.patch_resource(&users[0], create_activation(false)).await.0, 200);
+    assert_eq!(scim.get_groups("user-10").await, json!(["field"]));
+    assert!(network.run_admin("status").await.unwrap().contains("allow-removals"));
+
+    network.run_admin("allow-removals 15").await.unwrap();
+    scim.require_success(&format!("DELETE {group}"), Value::Null).await;
+    assert_eq!(scim.get_groups("user-10").await, json!([]));
+    assert!(!network.run_admin("status").await.unwrap().contains("allow-removals"));
+}
+
+#[tokio::test]
+async fn invalid_request_changes_nothing() {
+    let scim = Scim::start(None).await;
+    let users = [scim.create_user("ada").await];
+    let group = scim.create_group("field", &users).await;
+    let audit = scim.api.network.query_admin("audit").await;
+    for (path, operation, expected_type) in [
+        (&users[0], json!({ "op": "replace", "path": "active", "value": "no" }), "invalidValue"),
+        (&users[0], json!({ "op": "replace", "path": "actve", "value": false }), "invalidPath"),
+        (&users[0], json!({ "op": "replace", "value": { "actve": false } }), "invalidPath"),
+        (&users[0], json!({ "op": "replace", "path": "displayName", "value": "x".repeat(5000) }), "invalidValue"),
+        (&users[0], json!({ "op": "remove" }), "noTarget"),
+        (&group, json!({ "op": "add", "path": "members", "value": [{ "value": "1" }] }), "invalidValue"),
+        (&group, json!({ "op": "remove", "path": "members", "value": [{ "display": "ada" }] }), "invalidValue"),
+        (&group, json!({ "op": "remove", "path": "members[value eq" }), "invalidPath"),
+        (&group, json!({ "op": "move", "path": "members" }), "invalidSyntax"),
+    ] {
+        let (status, reply) =
+            scim.patch_resource(path, json!([{ "op": "add", "path": "externalId", "value": "new" }, operation])).await;
+        assert_eq!((status, reply["scimType"].as_str()), (400, Some(expected_type)), "{operation}");
+    }
+    assert_eq!(scim.send_request("GET Users?filter=userName", Value::Null).await.1["scimType"], "invalidFilter");
+    assert_eq!(scim.api.network.query_admin("audit").await, audit);
+}
+
+#[tokio::test]
+async fn resources_and_deactivations_outlast_the_loss_of_the_database() {
+    for is_forked in [false, true] {
+        let mut scim = Scim::start(None).await;
+        let (mut relay, ada) = (scim.api.network.add_node("relay-0").await, scim.create_user("ada").await);
+        scim.api.network.run_admin("backup @backup").await.unwrap();
+        let group = scim.create_group("field", &[scim.create_user("bo").await]).await;
+        scim.patch_resource(&ada, create_activation(false)).await;
+        if is_forked {
+            restore_and_fork(&mut scim.api.network, &mut relay, Some("backup")).await;
+            scim.patch_resource(&ada, json!({ "op": "add", "path": "displayName", "value": "Ada" })).await;
+            relay.synchronize_directory().await;
+        } else {
+            restore_and_recover(&mut scim.api.network, &mut relay, None).await;
+        }
+        assert_eq!(scim.count_matches("Users", "active eq false").await, 1);
+        assert_eq!(scim.count_matches("Users", &format!("groups eq \"{}\"", get_id(&group))).await, 1);
+        assert_eq!(
+            (scim.api.network.get_state("ada").await, scim.get_groups("bo").await),
+            ("revoked".into(), json!(["field"]))
+        );
+        scim.patch_resource(&ada, create_activation(true)).await;
+        assert_eq!(scim.api.network.get_state("ada").await, "not-invited");
+    }
+}
