@@ -5,6 +5,8 @@ use std::collections::VecDeque;
 use weir_link::{Channel, LinkConfig, QueueLimit};
 use weir_proto::Instant;
 
+use super::{PACKET_OVERHEAD, tcp::MAX_SEGMENT_SIZE};
+
 const UNLIMITED_QUEUE: QueueLimit = QueueLimit::Bytes(1 << 60);
 
 /// Counters of one direction of a host's port, since the start.
@@ -85,7 +87,9 @@ impl Port {
         }
         let has_room = match self.queue.front() {
             Some((_, first)) => self.config().has_queue_room(self.queue.len() - 1, self.queued_bytes - first, size),
-            None => self.channel.passes_at_once(now, size) || self.config().has_queue_room(0, 0, size),
+            // A packet that was merged while the port was ideal stands for many, which would not pass at once.
+            None if size <= MAX_SEGMENT_SIZE + PACKET_OVERHEAD && self.channel.passes_at_once(now, size) => true,
+            None => self.config().has_queue_room(0, 0, size),
         };
         if !has_room {
             self.statistics.drop_count += 1;
@@ -99,5 +103,21 @@ impl Port {
             self.queued_bytes += size;
         }
         self.channel.propagate_packet(self.last_departure, size).map(|time| Instant::from_micros(time / 1000))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn a_merged_packet_does_not_block_a_port_that_has_become_slow() {
+        let mut port = Port::new(create_ideal_config(1 << 30), 1, Instant::ZERO);
+        let queue_limit = QueueLimit::Time(Duration::from_millis(200));
+        port.set_config(LinkConfig { rate: Some(64_000), queue_limit, ..LinkConfig::default() }, Instant::ZERO);
+        assert_eq!(port.send_packet(Instant::ZERO, 44_000), None);
+        assert_eq!(port.send_packet(Instant::ZERO, 1000), Some(Instant::ZERO + Duration::from_millis(125)));
     }
 }
