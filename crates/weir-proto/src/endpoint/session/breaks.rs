@@ -65,6 +65,11 @@ impl Engine {
     ) {
         let session = &mut self.sessions[key];
         let Some(index) = session.find_index(circuit) else { return };
+        // The client has left the subflow, and its `Routing` waits in another one's queue. If that was a break, it says so.
+        let has_alternative = session.subflows.iter().any(|it| it.circuit != circuit && !it.is_reported);
+        if !self.is_client && cause.reason == Reason::Finished && has_alternative {
+            return;
+        }
         let is_carrier = session.subflows[..index].iter().all(Subflow::is_reported);
         let subflow = &mut session.subflows[index];
         // A degraded link can fail long after the streams have moved off it. Withheld or altered cells are always reported.

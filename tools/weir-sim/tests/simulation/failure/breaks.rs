@@ -8,9 +8,13 @@ use rand::{
     seq::{IndexedRandom, SliceRandom},
 };
 use weir_directory::Role;
+use weir_proto::{
+    endpoint::StreamId,
+    wire::{Frame, Reason, Teardown},
+};
 use weir_sim::{AccessLink, Direction, Expectation, Fault, Source, StallPattern, StreamPlan, Topology};
 
-use crate::support::*;
+use crate::support::{raw_client::RawClient, *};
 
 /// Idle and active sessions go through bursts of up to three overlapping faults, with a quiet period after each.
 #[test]
@@ -83,6 +87,27 @@ fn streams_open_and_close_among_stalls_of_seconds() -> TestResult {
             let is_opened = stream.client.as_ref().is_some_and(|end| end.opened_at.is_some());
             assert!(!is_opened || stream.is_complete(), "seed {seed}, stream {index}");
         }
+    }
+    Ok(())
+}
+
+/// A `Destroy` needs no credit, so on a full uplink it overtakes the `Routing` that prefers another subflow.
+#[test]
+fn a_subflow_that_the_client_has_finished_is_a_break_only_if_it_was_the_last() -> TestResult {
+    let (mut simulation, host) = start_simulation(create_topology(3), 1)?;
+    let mut peer = RawClient::connect_as_host(&mut simulation, host);
+    simulation.add_raw_stream(StreamId::default(), StreamPlan::new(host, 0, Source::Echo, Source::Echo));
+    let circuits = [(); 2].map(|()| {
+        peer.session_byte = 0;
+        peer.build_full_circuit(&mut simulation).unwrap()
+    });
+    peer.open_stream(&mut simulation, circuits[0]);
+    assert!(peer.ping_hop(&mut simulation, circuits[1], 3));
+    for (expected_count, circuit) in circuits.into_iter().enumerate() {
+        let teardown = Teardown::new(Reason::Finished);
+        peer.send_frame(&mut simulation, &Frame::Destroy { teardown, circuits: vec![circuit] });
+        peer.await_replies(&mut simulation);
+        assert_eq!(count_interruptions(&simulation), expected_count);
     }
     Ok(())
 }
