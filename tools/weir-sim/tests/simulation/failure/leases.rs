@@ -448,6 +448,19 @@ fn a_replica_on_other_relays_counts_after_about_30_seconds_too() -> TestResult {
     Ok(())
 }
 
+/// Cuts all paths between `group` and the other hosts. Returns all hosts.
+fn cut_off_group(simulation: &mut Simulation, group: &[HostId]) -> Result<Vec<HostId>, Failure> {
+    let hosts =
+        [Role::Relay, Role::Client, Role::Connector].map(|role| simulation.topology().select_hosts(role)).concat();
+    for &outer in hosts.iter().filter(|host| !group.contains(host)) {
+        for &inner in group {
+            simulation.inject_fault(Fault::CutPair(inner, outer))?;
+            simulation.inject_fault(Fault::CutPair(outer, inner))?;
+        }
+    }
+    Ok(hosts)
+}
+
 #[test]
 fn streams_survive_a_partition_that_leaves_an_endpoint_three_relays() -> TestResult {
     for (seed, role) in (0..8).flat_map(|seed| [(seed, Role::Client), (seed, Role::Connector)]) {
@@ -455,13 +468,7 @@ fn streams_survive_a_partition_that_leaves_an_endpoint_three_relays() -> TestRes
             start_workload(create_topology(6 + seed as usize / 2), create_access_link(), seed)?;
         let [entry, middle, last, connector] = simulation.get_path(get_first_handle(&simulation)).unwrap();
         let group = [if role == Role::Client { client } else { connector }, entry, middle, last];
-        let hosts = [simulation.topology().select_hosts(Role::Relay), vec![client, connector]].concat();
-        for (&inner, &outer) in
-            hosts.iter().filter(|it| !group.contains(it)).flat_map(|it| group.iter().map(move |host| (host, it)))
-        {
-            simulation.inject_fault(Fault::CutPair(inner, outer))?;
-            simulation.inject_fault(Fault::CutPair(outer, inner))?;
-        }
+        let hosts = cut_off_group(&mut simulation, &group)?;
         simulation.run_for(seconds(25))?;
         inject_faults(&mut simulation, &hosts, Fault::Recover)?;
         simulation.run_until_closed(seconds(45))?;
@@ -528,5 +535,45 @@ fn a_revoked_connector_resets_its_services_within_5_seconds() -> TestResult {
     simulation.inject_fault(Fault::Revoke(connector))?;
     simulation.run_for(seconds(5))?;
     assert_eq!(list_outcomes(&simulation, connector), create_resets(Reason::Refused(AdmissionError::Revoked)));
+    Ok(())
+}
+
+/// A relay that hears no other node cannot show that the others have failed. Closed links are an answer, and so is a
+/// connector's heartbeat.
+#[test]
+fn a_lone_relay_resets_streams_unless_every_link_has_gone_silent() -> TestResult {
+    for (create_fault, has_connector) in [cut, Fault::Crash].into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut topology = create_topology(6);
+        topology.connector_config.relay_count = 4;
+        let (mut simulation, client) = start_workload(topology, create_access_link(), 1)?;
+        let connector = simulation.topology().select_hosts(Role::Connector)[0];
+        let mut relays = simulation.topology().select_hosts(Role::Relay);
+        let is_attached = |&relay: &HostId| !simulation.find_connections(relay, connector).is_empty();
+        relays.remove(relays.iter().position(|relay| is_attached(relay) == has_connector).unwrap());
+        inject_faults(&mut simulation, &relays, create_fault)?;
+        simulation.run_for(seconds(10))?;
+        let is_reset = has_connector || create_fault(client) == Fault::Crash(client);
+        let expected = if is_reset { create_resets(Reason::TooFewRelays) } else { vec![None; 3] };
+        for host in [client, connector] {
+            assert_eq!(list_outcomes(&simulation, host), expected, "{:?}, {has_connector}", create_fault(relays[0]));
+        }
+        inject_faults(&mut simulation, &relays, Fault::Recover)?;
+        simulation.run_until_closed(seconds(45))?;
+        assert!(is_reset || simulation.streams().iter().all(|stream| stream.is_complete()));
+    }
+    Ok(())
+}
+
+/// The end observes what it would if the other relays had hung, so the same row applies.
+#[test]
+fn an_endpoint_that_a_partition_leaves_two_relays_resets_within_5_seconds() -> TestResult {
+    for role in [Role::Client, Role::Connector] {
+        let (mut simulation, client) = start_workload(create_topology(6), create_access_link(), 1)?;
+        let [entry, _, last, connector] = simulation.get_path(get_first_handle(&simulation)).unwrap();
+        let group = [if role == Role::Client { client } else { connector }, entry, last];
+        cut_off_group(&mut simulation, &group)?;
+        simulation.run_for(seconds(5))?;
+        assert_eq!(list_outcomes(&simulation, group[0]), create_resets(Reason::TooFewRelays), "{role}");
+    }
     Ok(())
 }
