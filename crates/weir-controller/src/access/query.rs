@@ -1,8 +1,7 @@
 //! Lists the access record, with the periods for which it is incomplete.
 
-use std::collections::BTreeMap;
+use std::{cmp::Reverse, collections::BTreeMap};
 
-use futures_util::TryStreamExt;
 use serde::{Deserialize, Serialize};
 use sqlx::{AnyConnection, AssertSqlSafe, Row, any::AnyRow};
 use weir_directory::{
@@ -53,6 +52,7 @@ pub struct AccessRow {
     pub missing_entry_count: Option<u64>,
 }
 
+#[derive(Clone)]
 struct Source {
     process: u64,
     complete_until: UnixMilliseconds,
@@ -118,42 +118,50 @@ async fn load_streams(
         (None, Some(_)) => "AND service = $4",
         (None, None) => "",
     };
+    // The driver costs more for each row than the database does, so the result is one text with a line for
+    // each stream. No name or destination has a tab or a line feed.
     let statement = format!(
-        "SELECT * FROM access_records WHERE started_at >= $1 AND started_at < $2 {condition} \
-         ORDER BY started_at DESC LIMIT $3"
+        "SELECT COALESCE(string_agg(line, '\n'), '') FROM (SELECT concat_ws('\t', started_at, duration_ms, user_name, \
+         device, service, destination, connector, process, outcome, reason, uploaded_bytes, downloaded_bytes, \
+         session_id, stream_index) AS line FROM access_records WHERE started_at >= $1 AND started_at < $2 {condition} \
+         ORDER BY started_at DESC LIMIT $3) AS streams"
     );
     let query = sqlx::query(AssertSqlSafe(statement)).bind(to_column(filter.since));
     let query = query.bind(filter.until.map_or(i64::MAX, to_column)).bind(i64::from(filter.limit) + 1);
     let query = filter.user.iter().chain(&filter.service).fold(query, |query, name| query.bind(name.as_str()));
-    let (mut results, mut rows) = (query.fetch(connection), Vec::new());
-    while let Some(row) = results.try_next().await? {
-        rows.push(parse_stream(&row, sources)?);
-    }
-    Ok(rows)
+    let (result, sources) = (query.fetch_one(connection).await?, sources.clone());
+    let parse_streams = move || {
+        let rows = result.try_get::<&str, _>(0)?.lines().map(|line| parse_stream(line, &sources));
+        let mut rows: Vec<_> = rows.collect::<Option<_>>().ok_or(Error::MalformedRecord("access record"))?;
+        rows.sort_by_key(|row| Reverse(row.started_at_ms));
+        Ok(rows)
+    };
+    tokio::task::spawn_blocking(parse_streams).await.expect("the parser does not panic")
 }
 
-fn parse_stream(row: &AnyRow, sources: &Sources) -> Result<AccessRow, Error> {
-    let get_bits = |column| row.try_get::<i64, _>(column).map(|value| value as u64);
-    let (connector, mut outcome): (String, String) = (row.try_get("connector")?, row.try_get("outcome")?);
-    let (started_at_ms, has_ended) = (get_unsigned(row, "started_at")?, outcome != "open");
-    let newest_source = sources.get(&connector).and_then(|sources| sources.last()).filter(|it| !it.is_final);
-    if !has_ended && newest_source.map(|source| source.process) != Some(get_bits("process")?) {
-        outcome = "end_unrecorded".into();
-    }
-    let get_final = |column| get_unsigned(row, column).map(|value| has_ended.then_some(value));
-    Ok(AccessRow {
+fn parse_stream(line: &str, sources: &Sources) -> Option<AccessRow> {
+    let mut fields = line.split('\t');
+    let [started_at, duration, user, device, service, destination, connector, process, outcome, reason, numbers @ ..] =
+        std::array::from_fn::<_, 14, _>(|_| fields.next().unwrap_or_default());
+    let parse_number = |text: &str| text.parse::<i64>().ok().map(|value| value as u64);
+    let [uploaded_bytes, downloaded_bytes, session_id, stream_index] = numbers.map(parse_number);
+    let (started_at_ms, has_ended) = (started_at.parse::<u64>().ok()?, outcome != "open");
+    let newest_source = sources.get(connector).and_then(|sources| sources.last()).filter(|it| !it.is_final);
+    let is_end_unrecorded = !has_ended && newest_source.map(|source| source.process) != Some(parse_number(process)?);
+    let convert_text = |text: &str| (!text.is_empty()).then(|| text.into());
+    fields.next().is_none().then_some(AccessRow {
         started_at_ms,
-        ended_at_ms: get_final("duration_ms")?.map(|duration| to_column(started_at_ms + duration) as u64),
-        user: get_text(row, "user_name")?,
-        device: get_text(row, "device")?,
-        service: get_text(row, "service")?,
-        destination: get_text(row, "destination")?,
-        connector: Some(connector),
-        outcome,
-        reason: get_text(row, "reason")?,
-        uploaded_bytes: get_final("uploaded_bytes")?,
-        downloaded_bytes: get_final("downloaded_bytes")?,
-        stream_id: Some(format!("{:016x}-{}", get_bits("session_id")?, get_bits("stream_index")?)),
+        ended_at_ms: has_ended.then_some(to_column(started_at_ms.saturating_add(parse_number(duration)?)) as u64),
+        user: convert_text(user),
+        device: convert_text(device),
+        service: convert_text(service),
+        destination: convert_text(destination),
+        connector: Some(connector.into()),
+        outcome: if is_end_unrecorded { "end_unrecorded" } else { outcome }.into(),
+        reason: convert_text(reason),
+        uploaded_bytes: has_ended.then_some(uploaded_bytes?),
+        downloaded_bytes: has_ended.then_some(downloaded_bytes?),
+        stream_id: Some(format!("{:016x}-{}", session_id?, stream_index?)),
         missing_entry_count: None,
     })
 }

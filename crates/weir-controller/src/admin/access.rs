@@ -1,6 +1,9 @@
 //! The arguments and the output of `weir admin access` and `weir admin show`.
 
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::{
+    fmt::{Display, Write},
+    time::{Duration, SystemTime, UNIX_EPOCH},
+};
 
 use clap::Args;
 use serde::Serialize;
@@ -89,36 +92,41 @@ pub(super) fn parse_time(text: &str) -> Result<UnixMilliseconds, String> {
     Ok(time.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64)
 }
 
-/// A spreadsheet evaluates a cell that starts with one of these characters, unless an apostrophe precedes it.
-fn escape_cell(text: &str) -> String {
-    format!("{}{text}", if text.starts_with(['=', '+', '-', '@', '\t', '\r']) { "'" } else { "" })
-}
-
 pub(super) fn format_csv(rows: &[AccessRow]) -> String {
-    let format_time = |time| humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(time)).to_string();
-    let format_number = |number: Option<u64>| number.map(|it| it.to_string());
-    let format_row = |row: &AccessRow| {
-        let AccessRow { user, device, service, destination, connector, outcome, reason, stream_id, .. } = row.clone();
-        let cells = [
-            Some(format_time(row.started_at_ms)),
-            row.ended_at_ms.map(format_time),
-            user,
-            device,
-            service,
-            destination,
-            connector,
-            Some(outcome),
-            reason,
-            format_number(row.uploaded_bytes),
-            format_number(row.downloaded_bytes),
-            stream_id,
-            format_number(row.missing_entry_count),
-        ];
-        cells.map(|cell| escape_cell(&cell.unwrap_or_default()))
+    let (mut writer, mut cell) = (csv::Writer::from_writer(Vec::new()), String::new());
+    let convert_time = |time| humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(time));
+    let mut write_record = |values: [Option<&dyn Display>; CSV_HEADER.len()]| {
+        for value in values {
+            cell.clear();
+            value.into_iter().for_each(|value| _ = write!(cell, "{value}"));
+            // A spreadsheet evaluates a cell that starts with one of these characters, unless an apostrophe precedes it.
+            if cell.starts_with(['=', '+', '-', '@', '\t', '\r']) {
+                cell.insert(0, '\'');
+            }
+            writer.write_field(&cell).expect("a vector takes any bytes");
+        }
+        writer.write_record(None::<&str>).expect("every record has the same length");
     };
-    let mut writer = csv::Writer::from_writer(Vec::new());
-    for record in std::iter::once(CSV_HEADER.map(String::from)).chain(rows.iter().map(format_row)) {
-        writer.write_record(record).expect("a vector takes any bytes, and every record has the same length");
+    fn erase_type(value: &Option<impl Display>) -> Option<&dyn Display> {
+        value.as_ref().map(|value| value as _)
+    }
+    write_record(CSV_HEADER.each_ref().map(|title| Some(title as _)));
+    for row in rows {
+        write_record([
+            Some(&convert_time(row.started_at_ms)),
+            erase_type(&row.ended_at_ms.map(convert_time)),
+            erase_type(&row.user),
+            erase_type(&row.device),
+            erase_type(&row.service),
+            erase_type(&row.destination),
+            erase_type(&row.connector),
+            Some(&row.outcome),
+            erase_type(&row.reason),
+            erase_type(&row.uploaded_bytes),
+            erase_type(&row.downloaded_bytes),
+            erase_type(&row.stream_id),
+            erase_type(&row.missing_entry_count),
+        ]);
     }
     String::from_utf8(writer.into_inner().expect("a vector takes any bytes")).expect("every cell is a string")
 }
