@@ -78,6 +78,7 @@ fn create_reports(directory: &Directory, nodes: &[Identity], users: &[Identity])
         let get_health =
             |name: &Name| if *name == get_service_name(7) { ServiceHealth::Down } else { ServiceHealth::Healthy };
         let probes = contents.relays.iter().map(|(name, relay)| ((name.clone(), relay.addresses[0].clone()), true));
+        let peers = nodes.iter().filter(|_| site.is_none());
         let load_percent = (8.0 + 75.0 * rng.random::<f64>().powi(2)) as u8;
         let report = NodeReport {
             is_synchronized: true,
@@ -88,6 +89,9 @@ fn create_reports(directory: &Directory, nodes: &[Identity], users: &[Identity])
             linked_relay_count: 6,
             services: services.map(|(name, _)| (name.clone(), get_health(name))).collect(),
             address_probes: probes.collect(),
+            peer_rtts: peers
+                .map(|peer| (peer.name().clone(), Duration::from_micros(rng.random_range(1000..9000))))
+                .collect(),
         };
         let create_session = |user: &Identity| SessionSummary {
             identity: user.name().clone(),

@@ -123,6 +123,7 @@ async fn measure_views(network: &Network, controller: &Controller, technician_co
         circuit_count: 0,
         linked_relay_count: 4,
         address_probes: Default::default(),
+        peer_rtts: Default::default(),
         services: directory
             .contents()
             .services

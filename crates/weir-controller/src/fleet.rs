@@ -60,6 +60,8 @@ pub struct NodeEntry {
     /// These two are `None` while the node is offline.
     pub load_percent: Option<u8>,
     pub circuit_count: Option<usize>,
+    /// The lowest recent RTT of a relay's link to each relay and connector.
+    pub peer_rtts_ms: BTreeMap<Name, f64>,
 }
 
 /// From best to worst.
@@ -190,6 +192,7 @@ impl Fleet<'_> {
         let connectors = contents.connectors.iter().map(|(name, connector)| (name, Kind::Connector, &connector.site));
         let create_entry = |(name, kind, location): (&Name, Kind, &Name)| {
             let (last, recent) = (self.reports.get(name), self.get_recent_report(name));
+            let peer_rtts = recent.into_iter().flat_map(|(_, state)| &state.report.peer_rtts);
             NodeEntry {
                 name: name.clone(),
                 kind,
@@ -200,6 +203,7 @@ impl Fleet<'_> {
                 directory_version: last.map(|(_, state)| state.directory_version),
                 load_percent: recent.map(|(_, state)| state.report.load_percent),
                 circuit_count: recent.map(|(_, state)| state.report.circuit_count),
+                peer_rtts_ms: peer_rtts.map(|(peer, rtt)| (peer.clone(), rtt.as_micros() as f64 / 1000.0)).collect(),
             }
         };
         relays.chain(connectors).map(create_entry).collect()

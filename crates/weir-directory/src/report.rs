@@ -21,6 +21,8 @@ pub struct NodeReport {
     pub services: Vec<(Name, ServiceHealth)>,
     /// By relay and address, whether this relay's last dial of it has completed a handshake with that relay's key.
     pub address_probes: BTreeMap<(Name, String), bool>,
+    /// The lowest recent RTT of a relay's link to each relay and connector.
+    pub peer_rtts: BTreeMap<Name, Duration>,
 }
 
 /// A client's session, as its connector sees it.

@@ -18,6 +18,7 @@ impl ConnectorShared {
             linked_relay_count: self.get_attached_relays().len(),
             services: self.list_service_health().into_iter().collect(),
             address_probes: Default::default(),
+            peer_rtts: Default::default(),
         }
     }
 

@@ -189,6 +189,12 @@ impl Relay {
         body
     }
 
+    /// Returns the lowest recent RTT of each link to a relay or connector, for the controller.
+    pub fn list_peer_rtts(&self) -> Vec<(Name, Duration)> {
+        let rtts = [Role::Relay, Role::Connector].into_iter().flat_map(|role| self.select_neighbor_rtts(role));
+        rtts.map(|(name, rtt)| (name.clone(), rtt)).collect()
+    }
+
     /// Leaves out the links that statuses already account for, by this relay's impairment or by the peer's.
     fn select_links_to_report(&mut self, now: Instant, directory: &Directory) -> BTreeMap<Name, Impairment> {
         let Publication { monitor, report_times, .. } = &mut self.publication;

@@ -173,6 +173,10 @@ fn operator_finds_a_session_and_revokes_its_user_by_keyboard() {
     let text = browser.wait_for_page("client-0");
     let relay_count = browser.evaluate_text("String(document.querySelectorAll('.path a[href*=relay-]').length)");
     assert!(relay_count == "3" && text.contains("Round trip"), "{text}");
+    wait_until("each of the four links has a delay", || {
+        browser.open_page(&format!("{home}people/client-0"), "client-0");
+        browser.evaluate_text("document.querySelector('.path').innerText").matches(" ms").count() == 4
+    });
 
     let urls = browser.list_event_values("Network.requestWillBeSent", "/request/url");
     assert!(urls.len() > 8 && urls.iter().all(|url| url.starts_with(home) || url.starts_with("data:")), "{urls:?}");

@@ -17,7 +17,7 @@ use weir_enrollment::{api::Refusal, get_unix_seconds};
 use super::{Transport, route::Route};
 use crate::{
     account::AdminRole,
-    admin::api_token::ApiToken,
+    admin::{api::AdminRequest, api_token::ApiToken, authorization::Principal},
     controller::{Controller, LOCAL_ACTOR},
     error::Error,
     transaction::{Transaction, WriteMode},
@@ -77,7 +77,10 @@ impl Controller {
     async fn check_api_token(&self, token: &ApiToken) -> Result<AdminRole, Error> {
         self.refresh_snapshot().await?;
         self.wait_for_startup().await?;
-        Ok(token.check(&self.get_snapshot())?)
+        // Some pages read the snapshot without a command, so the role must allow reading.
+        let snapshot = self.get_snapshot();
+        Principal::Token(token).authorize(&snapshot, &AdminRequest::GetStatus)?;
+        Ok(token.check(&snapshot)?)
     }
 
     /// Returns the value of `Set-Cookie`.

@@ -385,6 +385,7 @@ impl Node {
             linked_relay_count: 1,
             services: Vec::new(),
             address_probes: Default::default(),
+            peer_rtts: Default::default(),
         };
         let state =
             ReportedState { version: "1".parse().unwrap(), directory_version: self.directory.version(), report };

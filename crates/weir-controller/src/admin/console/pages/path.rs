@@ -92,9 +92,19 @@ fn render_session(session: &SessionEntry, nodes: &[NodeEntry], diagnosis: Option
             }
         }
     };
-    let render_hop = |segment: Bottleneck| {
+    let hops: Vec<_> = session.relays.iter().chain([&session.connector]).collect();
+    let find_rtt = |from: &Name, to: &Name| nodes.iter().find(|node| node.name == *from)?.peer_rtts_ms.get(to).copied();
+    let rtts: Vec<_> = hops.windows(2).map(|pair| find_rtt(pair[0], pair[1]).or(find_rtt(pair[1], pair[0]))).collect();
+    // No relay reports a client's link. The remainder also holds any queue on the other links.
+    let remainder = (session.rtt_ms - rtts.iter().flatten().sum::<f64>()).max(0.0);
+    let render_hop = |index: usize| {
+        let (segment, delay) = match index.checked_sub(1) {
+            None => (Bottleneck::AccessLink, Some(format!("≤ {}", format_delay(remainder)))),
+            Some(link) if link + 1 == rtts.len() => (Bottleneck::SiteUplink, rtts[link].map(format_delay)),
+            Some(link) => (Bottleneck::Relays, rtts[link].map(format_delay)),
+        };
         let is_limit = diagnosis.is_some_and(|diagnosis| is_limit(diagnosis, segment));
-        html! { li .link .warning[is_limit] { span {} span { (segment.get_label()) @if is_limit { " (limit)" } } } }
+        html! { li .link .warning[is_limit] { span { (delay.unwrap_or_default()) } span { (segment.get_label()) @if is_limit { " (limit)" } } } }
     };
     html! {
         .title {
@@ -106,12 +116,7 @@ fn render_session(session: &SessionEntry, nodes: &[NodeEntry], diagnosis: Option
         }
         ol .path aria-label="Path" {
             li .node { strong { "Client" } small { "technician" } }
-            @for (index, relay) in session.relays.iter().enumerate() {
-                (render_hop(if index == 0 { Bottleneck::AccessLink } else { Bottleneck::Relays }))
-                (render_node(relay))
-            }
-            (render_hop(Bottleneck::SiteUplink))
-            (render_node(&session.connector))
+            @for (index, name) in hops.iter().enumerate() { (render_hop(index)) (render_node(name)) }
         }
     }
 }
