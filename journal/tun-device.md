@@ -31,6 +31,23 @@ stateful firewall nothing was reset. The client now resets its own sockets, and 
 **Wrong guess.** Only packets from the device's own address were accepted. WebRTC binds its sockets to the address of the default
 route's link, so UDP is now accepted from any local address.
 
+## Ephemeral ports
+
+Of 10,000 connections, 3,781 were refused in a benchmark that had just opened and closed many others. Alone, all 10,000 opened in four
+runs of four. After 30 s of short connections, 4,407 were refused: the connector, on the same host, had no free local port.
+
+The client bound each mirror's port. Linux gives a port that any socket has bound to no `connect`, whatever its destination, and a mirror
+that closed first kept it through TIME-WAIT. So 28,232 connections in a minute stopped every outbound connection of the computer.
+
+| Change | What it covers |
+|---|---|
+| `connect` chooses the port, from a range of one (`IP_LOCAL_PORT_RANGE`) | Open connections, and an application's own TIME-WAIT. An older kernel than 6.3, and a port that the application has bound, still need `bind` |
+| After the application's FIN, a reset ends the mirror's TIME-WAIT | A service that closes first. Otherwise the next connection with those addresses would need `bind`. The kernel is asked for the state, so the splicer keeps none |
+| Mirrors on ports above the ephemeral range | Not built: a listener on such a port would refuse one connection in 4,096 |
+
+With both, the same run opened all 10,000. They were not measured apart. **Wrong guesses:** the client's descriptors, the service's
+limit of 16,384 streams, and the application's own TIME-WAIT, of which there was none.
+
 ## Names and routes
 
 | Decision | Alternative, and why not |

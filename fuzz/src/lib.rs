@@ -15,6 +15,7 @@ pub mod http;
 pub mod json_api;
 pub mod link;
 pub mod ntlm;
+pub mod pac;
 pub mod record;
 pub mod snapshot;
 pub mod socks;
@@ -43,6 +44,7 @@ pub const TARGETS: &[Target] = list_targets!(
     http,
     link,
     ntlm,
+    pac,
     record,
     snapshot,
     socks,

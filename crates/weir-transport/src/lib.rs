@@ -18,12 +18,15 @@ pub mod socket_table;
 mod tls;
 mod websocket;
 
-#[doc(hidden)]
-pub use dialer::ntlm::create_authenticate_message;
 pub use dialer::{
     Address, Answer, ConfigError, DialError, Dialer, DialerConfig, FIRST_LOGIN_RETRY_DELAY, Interception,
     LOGIN_RETRY_INTERVAL, Mode, ModeSetting, PROXY_LOGIN_FILE, PROXY_VARIABLES, PathCheck, ProxyException, Resolver,
     Route,
+};
+#[doc(hidden)]
+pub use dialer::{
+    ntlm::create_authenticate_message,
+    pac::{Evaluation, decode_text, run_script},
 };
 pub use listener::{
     HandshakePermit, Incoming, ListenError, Listener, ListenerConfig, PENDING_HANDSHAKE_BYTES, PendingHandshakes,

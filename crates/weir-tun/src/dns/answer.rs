@@ -46,7 +46,8 @@ async fn answer_query(session: &Session, query: &Query<'_>) -> Option<Vec<u8>> {
     };
     if name.parse::<std::net::IpAddr>().is_ok()
         || session.infrastructure_hosts.lock().contains(name)
-        || list_proxy_hosts(client).any(|host| host == name)
+        // The resolver adds a search domain to a name such as `wpad`.
+        || list_proxy_hosts(client).any(|host| host == name || name.split('.').next() == Some(&host))
     {
         return None;
     }

@@ -79,7 +79,7 @@ async fn request_page(mut stream: impl AsyncRead + AsyncWrite + Unpin, url: &Url
 }
 
 /// Windows' editors also save UTF-16, and old files have comments in a code page.
-fn decode_text(bytes: &[u8]) -> io::Result<String> {
+pub fn decode_text(bytes: &[u8]) -> io::Result<String> {
     let decode_utf16 = |bytes: &[u8], decode_unit: fn([u8; 2]) -> u16| {
         String::from_utf16_lossy(&bytes.as_chunks().0.iter().copied().map(decode_unit).collect::<Vec<_>>())
     };

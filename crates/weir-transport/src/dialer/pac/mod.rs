@@ -20,9 +20,13 @@ use tokio::{
 };
 use url::Url;
 
-pub use self::{download::parse_url, system::has_desktop};
+pub use self::{
+    download::{decode_text, parse_url},
+    script::{Evaluation, run_script},
+    system::has_desktop,
+};
 use self::{
-    script::{Evaluation, Lookups, run_script},
+    script::Lookups,
     system::{WPAD_URL, find_system_url},
 };
 use super::{Address, ConfigError, DialError, Resolver, proxy::Proxy};
