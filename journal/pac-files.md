@@ -20,6 +20,8 @@ dial. The script gets `null` for an unknown name, its result is discarded, and i
 
 ## Not reached
 
+- The client's release binary has 19.5 MB, against a target of 15. The size without QuickJS was not measured. Fat LTO and `opt-level = "s"` for
+  the crates outside the data path are untried.
 - KDE's, macOS's and Windows' settings have not been read from a real desktop. Windows' automatic detection and DHCP's option 252 are not followed.
 - The client's own PAC file does not include the upstream one.
 - One password for several proxies of a file.

@@ -45,7 +45,7 @@ that closed first kept it through TIME-WAIT. So 28,232 connections in a minute s
 | After the application's FIN, a reset ends the mirror's TIME-WAIT | A service that closes first. Otherwise the next connection with those addresses would need `bind`. The kernel is asked for the state, so the splicer keeps none |
 | Mirrors on ports above the ephemeral range | Not built: a listener on such a port would refuse one connection in 4,096 |
 
-With both, the same run opened all 10,000. They were not measured apart. **Wrong guesses:** the client's descriptors, the service's
+With both, the same run opened all 10,000. On an idle machine, three alternating runs opened 7,888 to 8,515 before and 10,000 after. They were not measured apart. **Wrong guesses:** the client's descriptors, the service's
 limit of 16,384 streams, and the application's own TIME-WAIT, of which there was none.
 
 ## Names and routes
@@ -68,6 +68,8 @@ and each lookup then took the resolver's 5 s.
 | The helper withdraws the server when a heartbeat fails | Lookups stall until it notices, and the network's names then go to the hotel's DNS |
 | The helper refuses public names, so that the resolver asks its next server | Not every resolver goes on after a refusal |
 | **The helper routes each query** | Chosen. It has the patterns, and asks the client only for those. Root now parses local users' queries, with the fuzzed parser that the client uses |
+
+The further hop raised `gethostbyname` from 0.11 to 0.26 ms at the median, and from 0.23-0.38 to 0.48-0.61 ms at p99.
 
 An idle client has no link, so it learned of a new name only at its next poll. A fetch for every failed lookup of the computer would keep
 it awake on a metered link. Only a name that public DNS denies, below the parent domain of a listed one, causes a fetch. A new name
@@ -96,3 +98,8 @@ hold only the bytes that it has sent in the last 10 ms. A fixed size would be ei
 
 The connector uses the application's source port if it is free. RTSP names that port in `SETUP`, and the player's first packets open the
 flow, so media arrives as it does behind a home router. Answering `SETUP` with 461 would force TCP, but would change a stream's bytes.
+
+## Not reached
+
+- A refusal of another user's datagram also refuses the owner's first datagram from that port to that destination for 1 s.
+- On Windows and macOS there is no device.

@@ -6,7 +6,7 @@ mod kerberos;
 mod login;
 mod nat64;
 pub mod ntlm;
-mod pac;
+pub mod pac;
 mod path_check;
 mod portal;
 mod proxy;
