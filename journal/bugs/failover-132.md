@@ -1,6 +1,6 @@
 # failover-132: after an outage, a light stream lags beside downloads
 
-Status: open
+Status: fixed
 
 Found by a model tester of the fix for [failover-123](failover-123.md), which caused it.
 
@@ -14,4 +14,6 @@ Found by a model tester of the fix for [failover-123](failover-123.md), which ca
 
 **Test.** The simulator's `failure::roaming::a_stream_of_small_writes_beside_downloads_clears_its_backlog_after_an_outage` fails if that fix is applied again.
 
-**With [leases](../leases.md).** It is back, because a connector stops reading a parked stream. After 17 s without its client, the stream's 68 kB are read at once and stay on the bulk lane, where 12 downloads leave it less than its rate: 15 s later it is 86 kB behind. Reading on would let a parked session's memory grow, and restores failover-123. Reading up to 4 KiB keeps keystroke echoes on the interactive lane, and does not help this stream. It needs the lane to be chosen when a byte is sent. The test is now an expected failure in `failure::roaming::known_issues`.
+**With [leases](../leases.md).** It is back, because a connector stops reading a parked stream. After 17 s without its client, the stream's 68 kB are read at once and stay on the bulk lane, where 12 downloads leave it less than its rate: 15 s later it is 86 kB behind. Reading on would let a parked session's memory grow, and restores failover-123. Reading up to 4 KiB keeps keystroke echoes on the interactive lane, and does not help this stream.
+
+**With [lanes by backlog](../lanes.md).** A stream without a backlog keeps its right to the short lane, and downloads leave that lane after one turn. The test passes on all four seeds.

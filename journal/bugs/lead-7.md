@@ -1,6 +1,6 @@
 # lead-7: busy narrow links delay keystrokes and interrupt streams
 
-Status: open
+Status: partly fixed
 
 Found by a model tester of streams: data sent with 64 opens delayed keystrokes by 18 s at 128 kbit/s.
 
@@ -8,4 +8,6 @@ Found by a model tester of streams: data sent with 64 opens delayed keystrokes b
 
 **Failed attempts.** Moving writes above 256 bytes to the paced lanes, while 10 KiB of the interactive lane are unacknowledged, passed the test of the opens. It was not checked on real processes, so it was left out. For the downloads, requiring a short spacing of record pairs changed nothing.
 
-**Tests.** `data_that_is_sent_with_many_opens_is_paced` and `downloads_at_128_kbit_s_interrupt_no_stream` in `slow_ports::known_issues` are expected to fail.
+**Fix for the opens.** Data beyond [8 KiB in flight](../lanes.md) waits until its service has accepted, and then takes a paced lane. The longest keystroke takes 2.3 to 2.8 s.
+
+**Tests.** `lanes::data_that_is_sent_with_many_opens_is_paced`. `slow_ports::known_issues::downloads_at_128_kbit_s_interrupt_no_stream` is expected to fail.

@@ -1,6 +1,6 @@
 # limits-31: frequent small writes that fill a link delay keystrokes
 
-Status: open
+Status: fixed
 
 **Found by.** A model tester of the core.
 
@@ -12,4 +12,6 @@ On a site's slow link, other clients are delayed too.
 **Failed attempt.** A write's cost rose by its size for each 100 ms of queueing delay, and a stream that exceeded its allowance stayed on the paced lanes for 10 s.
 On real processes, keystrokes then waited 1.3 to 3.3 s, but requests still took 7 to 17 s, and a run on a site's link had 26 interruptions where it had none before. It was left out.
 
-**Test.** `bulk_window::known_issues::keystrokes_pass_small_writes_that_fill_the_link` is expected to fail.
+**Fix.** The sender [paces the interactive lane](../lanes.md) by its queueing delay.
+
+**Test.** `lanes::keystrokes_pass_small_writes_that_fill_the_link`.

@@ -1,18 +1,26 @@
 //! The sending half of a stream. It keeps each byte until a channel has taken it.
 
+use std::time::Duration;
+
 use super::{
     receive_half::MAX_GAP_COUNT,
     ring_buffer::RingBuffer,
     snapshot::{SendSnapshot, SnapshotError, validate_part},
 };
-use crate::wire::{Lane, Violation};
+use crate::{
+    Instant,
+    wire::{Lane, Violation},
+};
 
 /// This much of a transfer passes the session's longer ones. It covers a 100 KB reply.
 const SHORT_SIZE: u64 = 104 << 10;
-/// How often a stream may return to the interactive lane before the far end has confirmed the latest return. Each can
-/// leave a gap at the receiver, as can one change between the paced lanes.
+/// A stream without a backlog earns this many bytes per second on the short lane. A faster one is a transfer, whose
+/// backlog waits in its application.
+const SHORT_RATE: f64 = 1e6;
+/// How often a stream may return to a lane of higher priority before the far end has confirmed the latest return. Each
+/// can leave a gap at the receiver, as can the two changes to lower priority that may follow it.
 const MAX_LANE_RETURN_COUNT: usize = 16;
-const _: () = assert!(MAX_LANE_RETURN_COUNT + 2 <= MAX_GAP_COUNT);
+const _: () = assert!(3 * (MAX_LANE_RETURN_COUNT + 1) <= MAX_GAP_COUNT);
 
 #[derive(Debug, Default)]
 pub(crate) struct SendHalf {
@@ -27,8 +35,12 @@ pub(crate) struct SendHalf {
     /// on the bulk lane.
     interactive_end: u64,
     short_end: u64,
-    /// The offset of the latest return from a paced lane to the interactive one, and the number of returns since the
-    /// latest was last confirmed.
+    /// The bytes from `interactive_end` on wait for the session's next batch.
+    is_held: bool,
+    /// When the application last wrote, or `NEVER` if it had more than the stream could take.
+    written_at: Instant,
+    /// The offset of the latest return to a lane of higher priority, and the number of returns since the latest was last
+    /// confirmed.
     lane_return_offset: u64,
     lane_return_count: usize,
     /// The totals of the stream credit that the far end has granted and that this end has given back.
@@ -90,8 +102,22 @@ impl SendHalf {
         self.confirmed == self.end() + u64::from(self.is_finished())
     }
 
-    pub fn has_bulk_backlog(&self) -> bool {
-        self.end() > self.next.max(self.interactive_end)
+    /// Counts the unsent bytes that the interactive lane has not been given.
+    pub fn count_unassigned_bytes(&self) -> usize {
+        (self.end() - self.next.max(self.interactive_end)) as usize
+    }
+
+    pub fn has_paced_backlog(&self) -> bool {
+        !self.is_held && self.count_unassigned_bytes() > 0
+    }
+
+    /// Whether the byte before the unassigned ones has left on a paced lane.
+    pub fn was_paced(&self) -> bool {
+        self.interactive_end < self.next
+    }
+
+    pub fn is_held(&self) -> bool {
+        self.is_held
     }
 
     pub fn get_free_space(&mut self) -> &mut [u8] {
@@ -102,20 +128,51 @@ impl SendHalf {
         self.buffer.stage(data, max_capacity);
     }
 
-    /// Appends bytes that were staged or written to the free space.
-    pub fn commit(&mut self, byte_count: usize, is_interactive: bool) {
+    /// Appends bytes that were staged or written to the free space, and returns for how long the application had nothing
+    /// to write. `is_read_full` if it may have more.
+    pub fn commit(&mut self, now: Instant, byte_count: usize, is_read_full: bool) -> Duration {
+        let idle_time = now - std::mem::replace(&mut self.written_at, if is_read_full { Instant::NEVER } else { now });
+        let end = self.end();
         // A stream whose far application has everything is starting a new reply or request.
         if self.is_confirmed() {
-            self.short_end = self.end() + SHORT_SIZE;
+            self.short_end = end + SHORT_SIZE;
+        } else if !self.has_paced_backlog() {
+            let earned_size = (idle_time.as_secs_f64() * SHORT_RATE).min(2.0 * SHORT_SIZE as f64) as u64;
+            // The debt keeps a fast transfer from changing lanes at every write.
+            let short_end = (self.short_end.max(end.saturating_sub(SHORT_SIZE)) + earned_size).min(end + SHORT_SIZE);
+            if self.short_end >= self.next || short_end <= self.next || self.try_count_lane_return() {
+                self.short_end = short_end;
+            }
         }
-        let is_interactive = is_interactive && (self.interactive_end == self.end() || self.try_count_lane_return());
         self.buffer.commit(byte_count);
-        if is_interactive {
-            self.interactive_end = self.end();
-        }
+        idle_time
     }
 
-    /// Returns `false` if the next byte must stay on a paced lane, to bound the receiver's gaps.
+    /// Gives the first `size` unassigned bytes to the interactive lane, unless that would leave too many gaps.
+    pub fn try_assign_interactive(&mut self, size: usize) -> bool {
+        let is_allowed = size > 0 && (!self.was_paced() || self.try_count_lane_return());
+        if is_allowed {
+            (self.interactive_end, self.is_held) = (self.next.max(self.interactive_end) + size as u64, false);
+        }
+        is_allowed
+    }
+
+    /// Gives all unsent bytes to the paced lanes.
+    pub fn assign_paced(&mut self) {
+        (self.interactive_end, self.is_held) = (self.interactive_end.min(self.next), false);
+    }
+
+    /// Keeps the unassigned bytes off all lanes.
+    pub fn hold_backlog(&mut self) {
+        self.is_held = true;
+    }
+
+    /// Returns whether they were held.
+    pub fn release_backlog(&mut self) -> bool {
+        std::mem::take(&mut self.is_held)
+    }
+
+    /// Returns `false` if the next byte must stay on its lane, to bound the receiver's gaps.
     fn try_count_lane_return(&mut self) -> bool {
         if self.confirmed >= self.lane_return_offset {
             self.lane_return_count = 0;
@@ -130,6 +187,13 @@ impl SendHalf {
     /// Keeps the next `size` bytes off the bulk lane. The last ones must have left on the short lane.
     pub fn extend_short_range(&mut self, size: usize) {
         self.short_end = self.short_end.max(self.next + size as u64);
+    }
+
+    /// A backlog that exceeds the short range is no reply, so it takes the bulk lane at once.
+    pub fn end_short_range_if_transfer(&mut self) {
+        if self.unsent() as u64 > SHORT_SIZE {
+            self.short_end = self.next;
+        }
     }
 
     pub fn finish(&mut self) {
@@ -154,6 +218,8 @@ impl SendHalf {
             (self.fin == Fin::Pending).then_some(Lane::Interactive)
         } else if self.next < self.interactive_end {
             Some(Lane::Interactive)
+        } else if self.is_held {
+            None
         } else {
             Some(if self.next < self.short_end { Lane::Short } else { Lane::Bulk })
         }
@@ -212,7 +278,7 @@ impl SendHalf {
     }
 
     pub fn discard_buffer(&mut self) {
-        (self.start, self.next) = (self.end(), self.end());
+        (self.start, self.next, self.is_held) = (self.end(), self.end(), false);
         self.buffer = RingBuffer::default();
     }
 }
@@ -231,6 +297,8 @@ impl SendHalf {
             is_open: _,
             interactive_end: _,
             short_end: _,
+            is_held: _,
+            written_at: _,
             lane_return_offset: _,
             lane_return_count: _,
         } = self;
@@ -246,7 +314,8 @@ impl SendHalf {
         validate_part("send buffer", &[sent], has_credit && (!is_fin_sent || (has_fin && size == 0)))?;
         let mut half = Self { start: sent, next: sent, is_open: true, granted, returned, ..Self::default() };
         half.stage(unsent_data, size);
-        half.commit(size, size <= crate::wire::CELL_SIZE);
+        half.commit(Instant::ZERO, size, false);
+        half.try_assign_interactive(if size <= crate::wire::CELL_SIZE { size } else { 0 });
         half.fin = match (has_fin, is_fin_sent) {
             (false, _) => Fin::None,
             (true, false) => Fin::Pending,

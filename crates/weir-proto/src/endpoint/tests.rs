@@ -5,12 +5,19 @@ use std::collections::VecDeque;
 use proptest::{collection::vec, prelude::*};
 
 use super::{receive_half::ReceiveHalf, send_half::SendHalf};
-use crate::{create_property_config, wire::Lane};
+use crate::{Instant, create_property_config, wire::Lane};
 
 const WINDOW: u64 = 3000;
 
 fn get_byte(offset: u64) -> u8 {
     (offset.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56) as u8
+}
+
+fn commit_bytes(send: &mut SendHalf, byte_count: usize, lane: Lane) {
+    send.commit(Instant::ZERO, byte_count, false);
+    if lane != Lane::Interactive || !send.try_assign_interactive(send.count_unassigned_bytes()) {
+        send.assign_paced();
+    }
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -53,7 +60,7 @@ impl Channel {
             Step::Write(length, lane) if !send.is_finished() => {
                 let data: Vec<_> = (send.end()..).take(length.min(send.credit())).map(get_byte).collect();
                 send.stage(&data, usize::MAX);
-                send.commit(data.len(), lane == Lane::Interactive);
+                commit_bytes(send, data.len(), lane);
             }
             Step::Write(..) | Step::Finish => send.finish(),
             Step::Transmit(max_length, lane) => {
@@ -133,7 +140,7 @@ proptest! {
         let mut send = SendHalf::default();
         send.apply_grant(200);
         send.stage(&[0; 150], usize::MAX);
-        send.commit(150, false);
+        commit_bytes(&mut send, 150, Lane::Short);
         send.mark_sent(100);
         send.finish();
         prop_assert_eq!(send.apply_confirmation(confirmed).is_ok(), confirmed <= 100);
@@ -148,7 +155,7 @@ fn writes_that_alternate_between_lanes_stay_within_the_receivers_gap_limit() {
         channel.send.apply_grant(channel.receive.raise_limit(1 << 20));
         let write_byte = |channel: &mut Channel, lane| {
             channel.send.stage(&[0], usize::MAX);
-            channel.send.commit(1, lane == Lane::Interactive);
+            commit_bytes(&mut channel.send, 1, lane);
             let actual_lane = channel.send.get_pending_lane().unwrap();
             channel.send.mark_sent(1);
             actual_lane

@@ -3,7 +3,7 @@
 //! Interactive cells within their account's allowance go first, and are paid for by the account's later bulk turns.
 //! Beyond the allowance they wait for a bulk turn to pay in advance. Either way an account gets one share in all.
 //! A circuit's paced turn goes to its short lane before its bulk lane, so that lane takes nothing from other circuits.
-//! Once the short lane leads by `BURST_SIZE` cells, the two share the turns equally.
+//! Once the short lane leads by `BURST_SIZE` cells or `MAX_LEAD_SECONDS`, the two share the turns equally.
 
 use super::{
     BURST_SIZE, BulkLimit, Circuit, Link, Slot,
@@ -24,6 +24,8 @@ use crate::{
 const MAX_DEBT_CELLS: u32 = ((32 << 10) / CELL_SIZE) as u32;
 /// The debt up to which an account's short lanes go ahead of its turn.
 const MAX_ADVANCE_CELLS: u32 = 2 * BURST_SIZE as u32;
+/// The longest time for which a circuit's short lane keeps its bulk lane waiting.
+const MAX_LEAD_SECONDS: u64 = 1;
 /// What one turn pays for in advance when no other cells wait, so that an unopposed flood makes full writes.
 const MAX_PREPAID_CELLS: usize = (64 << 10) / CELL_SIZE;
 /// The longest run while other circuits wait for link credit.
@@ -85,8 +87,12 @@ impl<T> Circuit<T> {
         class.get_lanes().iter().any(|&lane| self.lanes[lane as usize].has_cells)
     }
 
-    fn record_paced_run(&mut self, lane: Lane, cell_count: u16) {
+    /// `bytes_per_second` is the link's rate, or 0 if that is unknown.
+    fn record_paced_run(&mut self, lane: Lane, cell_count: u16, bytes_per_second: u64) {
         self.recent_cell_count = self.recent_cell_count.saturating_add(cell_count);
+        // On a slow link a cell counts several times, so that the lead is used up in `MAX_LEAD_SECONDS`.
+        let weight = (u64::from(BURST_SIZE) * CELL_SIZE as u64).checked_div(bytes_per_second * MAX_LEAD_SECONDS);
+        let cell_count = cell_count * weight.unwrap_or(1).clamp(1, QUANTUM.into()) as u16;
         if lane == Lane::Bulk {
             self.short_lead_count = self.short_lead_count.saturating_sub(cell_count);
         } else if self.lanes[Lane::Bulk as usize].has_cells {
@@ -212,7 +218,11 @@ impl<T: Copy> Link<T> {
             share.usages[0].add_cells(class == Class::Paced, run_length);
             writer.commit_cells(RunHeader { is_deferrable, ..header }, run_length);
             if class == Class::Paced {
-                circuit.record_paced_run(lane, run_length as u16);
+                circuit.record_paced_run(
+                    lane,
+                    run_length as u16,
+                    self.bulk.get_estimate(now).delivered_bytes_per_second,
+                );
             }
             scheduler.charge_current(run_length, circuit.is_in_burst(class));
         }

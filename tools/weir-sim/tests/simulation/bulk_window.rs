@@ -135,28 +135,3 @@ fn a_download_passes_the_backlog_from_a_faster_link() -> TestResult {
     }
     Ok(())
 }
-
-mod known_issues {
-    use weir_sim::{Expectation, Source};
-
-    use super::*;
-
-    /// Each writer stays within its own interactive allowance, and together they exceed the link.
-    #[test]
-    #[should_panic(expected = "latency = ")]
-    fn keystrokes_pass_small_writes_that_fill_the_link() {
-        let mut topology = create_topology(6);
-        topology.set_access_link(topology.select_hosts(Role::Client)[0], AccessLink::new(512_000, millis(80)));
-        let (mut simulation, client) = start_simulation(topology, 1).unwrap();
-        (simulation.expectation, simulation.steps_per_conservation_check) = (Expectation::Safety, 1000);
-        let keystrokes = simulation.add_stream(StreamPlan::keystrokes(client, 0, millis(200), 1000));
-        let source = Source::Periodic { size: 200, interval: millis(20), count: 10_000 };
-        for index in 0..12 {
-            let plan = StreamPlan::new(client, 0, Source::Bytes(0), source);
-            simulation.add_stream(StreamPlan { start_delay: millis(4000 + 7 * index), ..plan });
-        }
-        simulation.run_for(seconds(50)).unwrap();
-        let latency = Duration::from_micros(simulation.get_stream(keystrokes).latency_micros.max());
-        assert!(latency < seconds(5), "latency = {latency:?}");
-    }
-}

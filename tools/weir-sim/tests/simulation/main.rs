@@ -13,6 +13,7 @@ mod full_relay;
 mod growth;
 mod health;
 mod integrity;
+mod lanes;
 mod limits;
 mod memory;
 mod paths;

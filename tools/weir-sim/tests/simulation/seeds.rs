@@ -161,6 +161,6 @@ mod known_issues {
 
     #[test]
     fn each_stream_of_a_slow_circuit_gets_data_within_5_seconds_of_a_crash() {
-        assert_seeds_in_class(KnownIssue::DelayOnSlowCircuit, &[510044076, 520003428], &[510044076]);
+        assert_seeds_in_class(KnownIssue::DelayOnSlowCircuit, &[510044076, 520003428], &[]);
     }
 }

@@ -7,6 +7,7 @@
 mod breaks;
 mod channel;
 mod control;
+mod lanes;
 mod lifecycle;
 mod path_load;
 mod receive;
@@ -17,6 +18,7 @@ mod throughput;
 mod timers;
 mod transmit;
 mod window;
+mod write_pacer;
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -29,6 +31,7 @@ pub(super) use self::channel::ChannelSender;
 use self::{
     channel::ChannelReceiver,
     control::{CONTROL_RESERVE_SIZE, DeferredSignals},
+    lanes::InteractiveBudget,
     lifecycle::SessionState,
     path_load::AckHold,
     stall::StallDetector,
@@ -39,18 +42,13 @@ pub(crate) use self::{
     receive::SignalHandler,
     subflow::{Subflow, SubflowState},
 };
-use super::{
-    CircuitKey, Engine, MemoryAccount, Phase, SessionKey, StreamEvent, StreamId, StreamKey, memory::Holding,
-    stream::INTERACTIVE_BURST,
-};
+use super::{CircuitKey, Engine, MemoryAccount, Phase, SessionKey, StreamEvent, StreamId, StreamKey, memory::Holding};
 use crate::{
     Instant, TokenBucket,
     scheduler::Scheduler,
     wire::{Lane, Lease, Outcome, Reason, Routing},
 };
 
-/// What a session's streams may send together on the interactive lane, keystrokes aside.
-const INTERACTIVE_RATE: f64 = 65_536.0;
 /// What each channel may keep however full the budget is.
 const MIN_LOG_SIZE: usize = 2 << 10;
 /// The most unacknowledged interactive data that is copied or hedged on suspicion alone.
@@ -112,7 +110,7 @@ pub(crate) struct Session {
     /// For a stream that has none of its own yet. The connector decides it.
     pub lease: Lease,
     pub account: MemoryAccount,
-    pub(super) interactive_allowance: TokenBucket,
+    interactive_allowance: InteractiveBudget,
     memory: Holding,
     channels: [Channel; Lane::ALL.len()],
     /// Streams that have interactive signals to write, in order of arrival, which keeps `Open`s in the order of their
@@ -213,11 +211,6 @@ impl Session {
         offset <= self.channels[lane as usize].sender.acknowledged()
     }
 
-    /// Nothing paces the interactive lane, so on a slow link this limit keeps its queue short.
-    pub(super) fn has_interactive_room(&self, size: usize) -> bool {
-        self.channels[INTERACTIVE].sender.retained() + size <= MAX_COPY_SIZE
-    }
-
     pub(super) fn take_ack_request(&mut self) -> bool {
         std::mem::take(&mut self.is_ack_requested)
     }
@@ -309,7 +302,7 @@ impl Engine {
             lease: Lease::DEFAULT,
             memory: account.create_holding(Lane::ALL.len() * MIN_LOG_SIZE + CONTROL_RESERVE_SIZE)?,
             account,
-            interactive_allowance: TokenBucket::new(INTERACTIVE_RATE, 2.0 * INTERACTIVE_BURST as f64),
+            interactive_allowance: InteractiveBudget::default(),
             channels: Default::default(),
             interactive_queue: VecDeque::new(),
             urgent_end: 0,

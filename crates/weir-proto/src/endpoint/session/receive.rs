@@ -127,6 +127,9 @@ impl Engine {
         let subflow = &mut session.subflows[index];
         let (was_suspect, sample) = (subflow.is_suspect(), subflow.handle_progress(now, progress));
         let (answered_at, has_recovered) = (subflow.answered_at, was_suspect && !subflow.is_suspect());
+        if let Some(rtt) = sample.filter(|_| index == 0) {
+            session.interactive_allowance.pacer.record_sample(now, subflow.id, rtt);
+        }
         // A far end that is hedging has waited long enough.
         if progress.needs_reply && progress.is_hedging {
             subflow.due_progress.get_or_insert(false);

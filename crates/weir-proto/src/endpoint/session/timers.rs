@@ -87,7 +87,8 @@ impl Session {
                 .min(it.reply_at)
                 .min(it.copy_at)
         });
-        stall_times.chain(subflow_times).fold(self.ack_at.min(self.flush_at).min(self.trim_at), Instant::min)
+        let own_times = [self.ack_at, self.flush_at, self.trim_at, self.interactive_allowance.release_at];
+        stall_times.chain(subflow_times).chain(own_times).fold(Instant::NEVER, Instant::min)
     }
 
     /// Describes a wait that no message or timer would end. `docs/protocol.md` lists the waits.
@@ -160,8 +161,11 @@ impl Engine {
     }
 
     pub(in crate::endpoint) fn handle_session_timeout(&mut self, now: Instant, key: SessionKey) {
+        self.sessions[key].queued_deadline = Instant::NEVER;
+        if now >= self.sessions[key].interactive_allowance.release_at {
+            self.release_batch(now, key, 0);
+        }
         let session = &mut self.sessions[key];
-        session.queued_deadline = Instant::NEVER;
         let (overload_end, margin) = (session.get_overload_end(), session.get_margin());
         for index in 0..session.subflows.len() {
             let subflow = &mut session.subflows[index];

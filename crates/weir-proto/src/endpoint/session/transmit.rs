@@ -137,6 +137,7 @@ impl Engine {
             && let Some(stream_key) = session.interactive_queue.pop_front()
         {
             let Some(stream) = self.streams.get_mut(stream_key).filter(|it| it.session == Some(key)) else { continue };
+            session.enforce_interactive_window(stream);
             let sender = &mut session.channels[INTERACTIVE].sender;
             let has_end = stream.pending.end;
             let is_urgent =
@@ -175,6 +176,11 @@ impl Engine {
         writer: &mut BodyWriter<'_>,
     ) -> bool {
         let session = &mut self.sessions[key];
+        if let (Lane::Bulk, [_, short, bulk]) = (lane, &mut session.channels)
+            && bulk.sender.retained() == 0
+        {
+            bulk.window.inherit_size(&short.window);
+        }
         let (channel, subflow) = (&mut session.channels[lane as usize], &session.subflows[index]);
         let (cursor, was_idle) =
             (subflow.cursors[lane as usize].max(channel.sender.acknowledged()), channel.sender.retained() == 0);
@@ -234,6 +240,8 @@ impl Engine {
             }
             if avoids_bulk {
                 stream.send.extend_short_range(max_size);
+            } else if lane == Lane::Short && scheduler.len() > 1 {
+                stream.send.end_short_range_if_transfer();
             }
             let cell_count = ((sender.end() - start) as usize).div_ceil(CELL_SIZE);
             scheduler.charge_current_with_sparse_limit(cell_count * window.get_turn_divisor());

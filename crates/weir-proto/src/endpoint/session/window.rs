@@ -146,6 +146,13 @@ impl Window {
         }
     }
 
+    /// Starts an idle window at the size of `other`, if that has shrunk and still limits its sender.
+    pub fn inherit_size(&mut self, other: &Self) {
+        if other.size < INITIAL_SIZE && !other.requests.is_empty() {
+            (self.size, self.is_slow, self.limited_at) = (other.size, other.is_slow, other.limited_at);
+        }
+    }
+
     /// Forgets the requests on the previous subflow. The size stays, since the slow link is usually an access link.
     pub fn restart(&mut self, now: Instant) {
         if self.limited_at != Instant::ZERO {

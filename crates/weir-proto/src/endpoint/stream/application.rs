@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{INTERACTIVE_BURST, MIN_SEND_BUFFER, Phase, Stream};
+use super::{INTERACTIVE_BURST, MIN_SEND_BUFFER, Stream};
 use crate::{
     Instant,
     endpoint::{Engine, StreamKey, timeouts::get_ack_delay},
@@ -11,13 +11,6 @@ use crate::{
 /// The interval between checks of a socket that has not confirmed everything doubles from the first to the second.
 const MIN_CONFIRM_INTERVAL: Duration = Duration::from_millis(5);
 const MAX_CONFIRM_INTERVAL: Duration = Duration::from_millis(500);
-/// This much of a large first write goes on the interactive lane. Otherwise a reply's headers would wait for the session's
-/// other replies, which is many seconds at 128 kbit/s.
-const HEAD_SIZE: usize = 896;
-/// Even one byte takes a cell, so a write costs at least this much of the stream's interactive allowance.
-const MIN_WRITE_COST: usize = 128;
-/// Writes up to this size do not draw on the session's allowance, so a burst of requests cannot demote keystrokes.
-const KEYSTROKE_SIZE: usize = 256;
 
 impl Engine {
     fn get_attached_stream(&mut self, key: StreamKey) -> Option<&mut Stream> {
@@ -55,37 +48,13 @@ impl Engine {
     /// Like [`Self::write_stream`], for `size` bytes that are already in the free space of [`Self::borrow_buffers`].
     pub fn commit_stream(&mut self, now: Instant, key: StreamKey, size: usize) {
         let Some(stream) = self.streams.get_mut(key).filter(|stream| stream.is_live()) else { return };
-        stream.read_capacity = 0;
+        let is_read_full = size >= std::mem::take(&mut stream.read_capacity);
         if size == 0 {
             return stream.release_surplus();
         }
         assert!(size <= stream.send.credit(), "wrote {size} bytes, which exceeds the reserved capacity");
-        let cost = size.max(MIN_WRITE_COST);
-        let session = stream.session.and_then(|session| self.sessions.get_mut(session));
-        let has_room = cost <= KEYSTROKE_SIZE || session.as_ref().is_none_or(|it| it.has_interactive_room(size));
-        let mut session_allowance = session.map(|it| &mut it.interactive_allowance).filter(|_| cost > KEYSTROKE_SIZE);
-        let is_sparse = has_room
-            && !stream.send.has_bulk_backlog()
-            && stream.interactive_allowance.refill(now) >= cost
-            && session_allowance.as_mut().is_none_or(|allowance| allowance.refill(now) >= cost);
-        let mut head_size = 0;
-        if is_sparse {
-            stream.interactive_allowance.spend(cost);
-            session_allowance.into_iter().for_each(|allowance| allowance.spend(cost));
-        } else {
-            if let Some(allowance) = session_allowance.filter(|_| stream.send.end() == 0)
-                && allowance.refill(now) >= HEAD_SIZE
-            {
-                allowance.spend(HEAD_SIZE);
-                head_size = size.min(HEAD_SIZE);
-                stream.send.commit(head_size, true);
-            }
-            stream.interactive_allowance.refill(now);
-            stream.interactive_allowance.clear();
-        }
-        // Optimistic data must not overtake its `Open`.
-        stream.send.commit(size - head_size, is_sparse || stream.phase != Phase::Open);
-        stream.release_surplus();
+        self.append_backlog(now, key, size, is_read_full);
+        self.streams[key].release_surplus();
         self.schedule_stream(now, key);
     }
 

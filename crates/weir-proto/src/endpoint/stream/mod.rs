@@ -32,7 +32,7 @@ const STREAM_OVERHEAD: usize = 1 << 10;
 const MIN_RTT: Duration = Duration::from_millis(10);
 /// A stream that stays within this rate and burst uses the interactive lane.
 const INTERACTIVE_RATE: f64 = 16_384.0;
-pub(super) const INTERACTIVE_BURST: usize = 8 << 10;
+const INTERACTIVE_BURST: usize = 8 << 10;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Phase {
@@ -102,7 +102,7 @@ pub(crate) struct Stream {
     is_path_saturated: bool,
     /// Interactive output waits for the rest of a turn of bulk data.
     held_until: Option<Instant>,
-    interactive_allowance: TokenBucket,
+    pub(super) interactive_allowance: TokenBucket,
     /// The `confirmed` of the last `Ack`.
     acknowledged: u64,
     /// The end of the latest data that arrived on the interactive lane.

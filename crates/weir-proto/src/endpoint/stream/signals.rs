@@ -22,7 +22,9 @@ impl Stream {
             && self.phase == Phase::Open;
         let has_control =
             lane == Lane::Interactive && (pending.open || pending.end || pending.returned.is_some() || has_ack);
-        has_control || (self.is_live() && self.send.get_pending_lane() == Some(lane))
+        // Data on a paced lane could overtake the `Open`.
+        let may_send = if lane == Lane::Interactive { self.is_live() } else { self.phase == Phase::Open };
+        has_control || (may_send && self.send.get_pending_lane() == Some(lane))
     }
 
     /// Returns whether the far application may be waiting for what was written.

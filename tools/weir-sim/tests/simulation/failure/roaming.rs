@@ -793,28 +793,24 @@ fn keystrokes_pass_the_small_writes_that_queued_during_an_outage() {
     }
 }
 
-mod known_issues {
-    use super::*;
-
-    /// The stream's 4,000 bytes per second are about its share of the bulk lane, where the backlog of a parked stream stays.
-    #[test]
-    fn a_stream_of_small_writes_beside_downloads_clears_its_backlog_after_an_outage() {
-        assert_failing_seeds(0..4, [0, 1, 2, 3], "backlog_bytes is", |seed| {
-            let mut topology = create_topology(6);
-            topology.set_access_link(topology.select_hosts(Role::Client)[0], AccessLink::new(500_000, millis(80)));
-            let (mut simulation, client) = start_simulation(topology, seed)?;
-            (simulation.expectation, simulation.steps_per_conservation_check) = (Expectation::Safety, 1000);
-            let source = Source::Periodic { size: 200, interval: millis(50), count: 2000 };
-            let handle = simulation.add_stream(StreamPlan::new(client, 0, Source::Bytes(0), source));
-            simulation.run_for(seconds(2))?;
-            (0..12).for_each(|_| _ = simulation.add_stream(StreamPlan::download(client, 0, 10 << 20)));
-            simulation.run_for(seconds(10))?;
-            run_outage(&mut simulation, client)?;
-            simulation.run_for(seconds(15))?;
-            let written_bytes = 4000 * simulation.get_elapsed().as_secs();
-            let backlog_bytes = written_bytes.saturating_sub(simulation.get_stream(handle).count_read_bytes());
-            assert!(backlog_bytes < 12_000, "seed {seed}: backlog_bytes is {backlog_bytes}");
-            Ok(())
-        });
-    }
+/// The stream's 4,000 bytes per second are about an equal share, so its backlog must pass the downloads.
+#[test]
+fn a_stream_of_small_writes_beside_downloads_clears_its_backlog_after_an_outage() -> TestResult {
+    (0..4).try_for_each(|seed| {
+        let mut topology = create_topology(6);
+        topology.set_access_link(topology.select_hosts(Role::Client)[0], AccessLink::new(500_000, millis(80)));
+        let (mut simulation, client) = start_simulation(topology, seed)?;
+        (simulation.expectation, simulation.steps_per_conservation_check) = (Expectation::Safety, 1000);
+        let source = Source::Periodic { size: 200, interval: millis(50), count: 2000 };
+        let handle = simulation.add_stream(StreamPlan::new(client, 0, Source::Bytes(0), source));
+        simulation.run_for(seconds(2))?;
+        (0..12).for_each(|_| _ = simulation.add_stream(StreamPlan::download(client, 0, 10 << 20)));
+        simulation.run_for(seconds(10))?;
+        run_outage(&mut simulation, client)?;
+        simulation.run_for(seconds(15))?;
+        let written_bytes = 4000 * simulation.get_elapsed().as_secs();
+        let backlog_bytes = written_bytes.saturating_sub(simulation.get_stream(handle).count_read_bytes());
+        assert!(backlog_bytes < 12_000, "seed {seed}: backlog_bytes is {backlog_bytes}");
+        Ok(())
+    })
 }

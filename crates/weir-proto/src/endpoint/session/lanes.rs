@@ -1,0 +1,144 @@
+//! Decides whether a stream's unsent bytes take the interactive lane, wait for a batch, or take a paced lane.
+//!
+//! The decision covers the stream's whole backlog. It is made again when that grows, and when the link pulls.
+
+use super::{
+    INTERACTIVE, MAX_COPY_SIZE, Session,
+    write_pacer::{BATCH_SIZE, WritePacer},
+};
+use crate::{
+    Instant, TokenBucket,
+    allowance::INTERACTIVE_BURST,
+    endpoint::{Engine, Phase, SessionKey, StreamKey, stream::Stream},
+    wire::{CELL_SIZE, Lane},
+};
+
+/// What a session's streams may send together on the interactive lane, keystrokes aside. It keeps the session within
+/// the priority that relays grant.
+const SESSION_RATE: f64 = 65_536.0;
+/// It covers one stream's optimistic data. Only keystrokes and control signals are added to this many unacknowledged bytes.
+const WINDOW_SIZE: usize = 8 << 10;
+/// This much of a large first write goes on the interactive lane. Otherwise a reply's headers would wait for the session's
+/// other replies, which is many seconds at 128 kbit/s.
+const HEAD_SIZE: usize = 896;
+/// Even one byte takes a cell, so a write costs at least this much of the stream's interactive allowance.
+const MIN_WRITE_COST: usize = CELL_SIZE / 2;
+/// Writes up to this size do not draw on the session's allowance, so a burst of requests cannot demote keystrokes.
+const KEYSTROKE_SIZE: usize = CELL_SIZE;
+/// A larger backlog fills its cells without waiting for a batch.
+const MAX_HELD_SIZE: usize = 4 * CELL_SIZE;
+/// The usual size of a `Data` signal without its bytes.
+const DATA_HEADER_SIZE: usize = 8;
+
+/// What limits a session's stream data on the interactive lane.
+#[derive(Debug)]
+pub(super) struct InteractiveBudget {
+    tokens: TokenBucket,
+    pub pacer: WritePacer,
+    /// Streams whose backlog waits for the next batch, and when that is due.
+    held_streams: Vec<StreamKey>,
+    pub release_at: Instant,
+}
+
+impl Default for InteractiveBudget {
+    fn default() -> Self {
+        let tokens = TokenBucket::new(SESSION_RATE, INTERACTIVE_BURST as f64);
+        Self { tokens, pacer: WritePacer::default(), held_streams: Vec::new(), release_at: Instant::NEVER }
+    }
+}
+
+impl Session {
+    /// Gives the stream's backlog to the interactive lane if the allowances cover it, and returns the bytes that it took.
+    fn assign_backlog(&mut self, now: Instant, stream: &mut Stream, is_allowed: bool) -> usize {
+        let (size, backlog_size) = (stream.send.count_unassigned_bytes(), stream.send.unsent());
+        let (cost, tokens) = (size.max(MIN_WRITE_COST), &mut self.interactive_allowance.tokens);
+        let has_room = backlog_size + self.channels[INTERACTIVE].sender.retained() <= MAX_COPY_SIZE;
+        let is_keystroke = size <= KEYSTROKE_SIZE && backlog_size <= MAX_COPY_SIZE;
+        if stream.interactive_allowance.refill(now) >= cost
+            && is_allowed
+            && (is_keystroke || (has_room && tokens.refill(now) >= cost))
+            && stream.send.try_assign_interactive(size)
+        {
+            stream.interactive_allowance.spend(cost);
+            tokens.spend(if is_keystroke { 0 } else { cost });
+            return size + DATA_HEADER_SIZE;
+        }
+        stream.interactive_allowance.clear();
+        stream.send.assign_paced();
+        if stream.send.end() == size as u64 && cost > KEYSTROKE_SIZE && tokens.refill(now) >= HEAD_SIZE {
+            tokens.spend(HEAD_SIZE);
+            stream.send.try_assign_interactive(size.min(HEAD_SIZE));
+        }
+        0
+    }
+
+    /// Called when the link pulls the stream's interactive bytes. Those beyond the window take a paced lane.
+    pub(super) fn enforce_interactive_window(&self, stream: &mut Stream) {
+        let size: usize = stream.send.get_pending_data(Lane::Interactive).1.iter().map(|part| part.len()).sum();
+        if size > KEYSTROKE_SIZE && self.channels[INTERACTIVE].sender.retained() >= WINDOW_SIZE {
+            stream.send.assign_paced();
+        }
+    }
+}
+
+impl Engine {
+    /// Appends `size` bytes to the stream's backlog, and chooses the lane.
+    pub(in crate::endpoint) fn append_backlog(
+        &mut self,
+        now: Instant,
+        key: StreamKey,
+        size: usize,
+        is_read_full: bool,
+    ) {
+        let stream = &mut *self.streams[key];
+        let (was_held, has_paced_backlog) = (stream.send.is_held(), stream.send.has_paced_backlog());
+        let is_sparse = WritePacer::is_sparse(stream.send.commit(now, size, is_read_full));
+        // Optimistic data follows its `Open`, and uses no paced lane before the service has accepted.
+        let Some(session_key) = stream.session.filter(|_| stream.phase == Phase::Open) else {
+            stream.send.try_assign_interactive(if has_paced_backlog { 0 } else { size });
+            return;
+        };
+        let session = &mut self.sessions[session_key];
+        let budget = &mut session.interactive_allowance;
+        let size = stream.send.count_unassigned_bytes();
+        if has_paced_backlog || !budget.pacer.is_active() || size > MAX_HELD_SIZE {
+            let is_allowed = !has_paced_backlog && (is_sparse || !budget.pacer.is_active());
+            session.assign_backlog(now, stream, is_allowed);
+            return;
+        }
+        let release_at = budget.pacer.get_release_time(now, is_sparse);
+        if is_sparse && release_at <= now {
+            let size = session.assign_backlog(now, stream, true);
+            return self.release_batch(now, session_key, size);
+        }
+        stream.send.hold_backlog();
+        budget.held_streams.extend((!was_held).then_some(key));
+        if release_at <= now {
+            self.release_batch(now, session_key, 0);
+        } else if release_at < budget.release_at {
+            budget.release_at = release_at;
+            self.schedule_session(now, session_key);
+        }
+    }
+
+    /// Adds the held backlogs to a batch of `size` bytes, the smallest first. The others take a paced lane.
+    pub(super) fn release_batch(&mut self, now: Instant, key: SessionKey, mut size: usize) {
+        let session = &mut self.sessions[key];
+        let mut keys = std::mem::take(&mut session.interactive_allowance.held_streams);
+        let (streams, is_joining) = (&mut self.streams, !session.interactive_queue.is_empty());
+        keys.retain(|&key| streams.get_mut(key).is_some_and(|it| it.send.release_backlog() && it.is_live()));
+        keys.sort_by_key(|&key| streams[key].send.count_unassigned_bytes());
+        let get_size = |stream: &Stream| stream.send.count_unassigned_bytes() + DATA_HEADER_SIZE;
+        let has_room_for_all = keys.iter().map(|&key| get_size(&streams[key])).sum::<usize>() <= BATCH_SIZE;
+        let max_size = size + BATCH_SIZE;
+        for &key in &keys {
+            let stream = &mut *streams[key];
+            // Bytes that overtake their stream's paced ones would only wait at the receiver.
+            let has_room = has_room_for_all || (!stream.send.was_paced() && size + get_size(stream) <= max_size);
+            size += session.assign_backlog(now, stream, has_room);
+        }
+        session.interactive_allowance.release_at = Instant::NEVER;
+        session.interactive_allowance.pacer.record_batch(now, size, is_joining);
+        keys.into_iter().for_each(|key| self.enqueue_stream(now, key));
+    }
+}
