@@ -22,6 +22,8 @@ for video is never.
 - **The link's pull checks a window.** With 8 KiB unacknowledged, the interactive lane takes only keystrokes and control signals.
 - **A stream without a backlog earns the short lane** at 1 MB/s. One whose backlog exceeds 104 KiB leaves it after one turn if
   other streams wait there.
+- **Small writes that fell behind get half of the short lane.** Beside 300 transfers on 1 Mbit/s, an equal share is less than a
+  typist's rate. After a pause of 5 s the keystrokes then stayed 28 s behind, and now they are back within 10 s.
 
 ## Options
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use weir_sim::{AccessLink, Expectation, Failure, HostId, Simulation, Source, StreamHandle, StreamPlan};
+use weir_sim::{AccessLink, Expectation, Failure, Fault, HostId, Simulation, Source, StreamHandle, StreamPlan};
 
 use crate::{credit::count_read_bytes, support::*};
 
@@ -124,6 +124,28 @@ fn data_that_is_sent_with_many_opens_is_paced() -> TestResult {
         simulation.run_for(seconds(90))?;
         let latency = get_latency(&simulation, keystrokes, 1.0);
         assert!(latency < seconds(3), "latency = {latency:?} with seed {seed}");
+    }
+    Ok(())
+}
+
+/// An equal share is about 400 bytes per second, which is less than the keystrokes need.
+#[test]
+fn keystrokes_that_fell_behind_pass_hundreds_of_transfers_again() -> TestResult {
+    for (is_upload, transfer_size, pause) in [(false, 1 << 30, 5), (true, 90_000, 5), (false, 90_000, 30)] {
+        let (mut simulation, client, _) = start_typing("rate=1 delay=40 queue=500", 1)?;
+        let keystrokes = simulation.add_stream(StreamPlan::keystrokes(client, 0, millis(30), 10_000));
+        let plan = if is_upload { StreamPlan::upload } else { StreamPlan::download };
+        (0..300).for_each(|_| _ = simulation.add_stream(plan(client, 0, transfer_size)));
+        simulation.run_for(seconds(10))?;
+        simulation.inject_fault(Fault::Pause(client))?;
+        simulation.run_for(seconds(pause))?;
+        simulation.inject_fault(Fault::Recover(client))?;
+        simulation.run_for(seconds(10))?;
+        simulation.reset_latencies(keystrokes);
+        simulation.run_for(seconds(10))?;
+        let (count, p99) =
+            (simulation.get_stream(keystrokes).latency_micros.len(), get_latency(&simulation, keystrokes, 0.99));
+        assert!(count > 320 && p99 < millis(400), "{count} echoes with p99 = {p99:?} after a pause of {pause} s");
     }
     Ok(())
 }

@@ -2,6 +2,8 @@
 //!
 //! The decision covers the stream's whole backlog. It is made again when that grows, and when the link pulls.
 
+use std::collections::BTreeSet;
+
 use super::{
     INTERACTIVE, MAX_COPY_SIZE, Session,
     write_pacer::{BATCH_SIZE, WritePacer},
@@ -38,12 +40,16 @@ pub(super) struct InteractiveBudget {
     /// Streams whose backlog waits for the next batch, and when that is due.
     held_streams: Vec<StreamKey>,
     pub release_at: Instant,
+    /// The indexes of streams whose small writes have had to take a paced lane, and the index whose turn is next.
+    pub overflow_indexes: BTreeSet<u64>,
+    next_overflow_index: u64,
 }
 
 impl Default for InteractiveBudget {
     fn default() -> Self {
         let tokens = TokenBucket::new(SESSION_RATE, INTERACTIVE_BURST as f64);
-        Self { tokens, pacer: WritePacer::default(), held_streams: Vec::new(), release_at: Instant::NEVER }
+        let (pacer, held_streams, overflow_indexes, next_overflow_index) = Default::default();
+        Self { tokens, pacer, held_streams, release_at: Instant::NEVER, overflow_indexes, next_overflow_index }
     }
 }
 
@@ -100,6 +106,9 @@ impl Engine {
         };
         let session = &mut self.sessions[session_key];
         let budget = &mut session.interactive_allowance;
+        if has_paced_backlog && size <= KEYSTROKE_SIZE && !is_read_full {
+            budget.overflow_indexes.insert(stream.id.index);
+        }
         let size = stream.send.count_unassigned_bytes();
         if has_paced_backlog || !budget.pacer.is_active() || size > MAX_HELD_SIZE {
             let is_allowed = !has_paced_backlog && (is_sparse || !budget.pacer.is_active());
@@ -118,6 +127,26 @@ impl Engine {
         } else if release_at < budget.release_at {
             budget.release_at = release_at;
             self.schedule_session(now, session_key);
+        }
+    }
+
+    /// Gives up to `size` bytes of the short channel to streams of small writes. Among hundreds of transfers, an equal
+    /// share would never clear their backlog, and they could not return to the interactive lane.
+    pub(super) fn write_overflow(&mut self, now: Instant, key: SessionKey, size: usize) {
+        let max_end = self.sessions[key].channels[Lane::Short as usize].sender.end() + size as u64;
+        while let Session { interactive_allowance: budget, channels, streams, .. } = &mut *self.sessions[key]
+            && let indexes = &mut budget.overflow_indexes
+            && let Some(&index) = indexes.range(budget.next_overflow_index..).next().or(indexes.first())
+        {
+            let Some(&stream_key) = streams.get(&index).filter(|&&it| self.streams[it].has_output(Lane::Short)) else {
+                indexes.remove(&index);
+                continue;
+            };
+            if !self.streams[stream_key].write_data(Lane::Short, &mut channels[Lane::Short as usize].sender, max_end) {
+                return;
+            }
+            budget.next_overflow_index = index + 1;
+            self.finish_stream_turn(now, stream_key);
         }
     }
 

@@ -401,6 +401,7 @@ impl Engine {
         let Some(stream) = self.streams.get_mut(key) else { return };
         let Some(session) = stream.session.take().and_then(|session| self.sessions.get_mut(session)) else { return };
         session.streams.remove(&stream.id.index);
+        session.interactive_allowance.overflow_indexes.remove(&stream.id.index);
         stream.is_queued = Default::default();
         // A session that cannot send would otherwise collect the keys of all streams that have come and gone.
         let (max_length, streams) = (2 * session.streams.len() + 16, &self.streams);

@@ -223,6 +223,9 @@ impl Engine {
         let channel = &mut session.channels[lane as usize];
         channel.is_blocked = is_memory_short && space == 0;
         let max_end = channel.sender.end() + space as u64;
+        if lane == Lane::Short {
+            self.write_overflow(now, key, space / 2);
+        }
         while let Channel { sender, scheduler, window, .. } = &mut self.sessions[key].channels[lane as usize]
             && let Some(stream_key) = scheduler.current()
         {
@@ -250,7 +253,7 @@ impl Engine {
     }
 
     /// Queues what the stream has left, on whichever lane, and lets its driver read more.
-    fn finish_stream_turn(&mut self, now: Instant, key: StreamKey) {
+    pub(super) fn finish_stream_turn(&mut self, now: Instant, key: StreamKey) {
         let stream = &mut self.streams[key];
         if !stream.is_live() && !stream.pending.end {
             self.detach_stream(key);
