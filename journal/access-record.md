@@ -16,7 +16,7 @@ Only the chosen design was built and measured. docs/access-record.md has its fig
 
 Filling 10 million rows took 933 s on SQLite and 403 s on PostgreSQL, on a busy machine.
 
-**Missed.** An export of the busiest user, with 3% of all rows, takes 4 to 5 s.
+**Missed.** An export of the busiest user, with 3% of all rows, took 4.3 to 6.6 s on SQLite. It takes 2.3 to 2.9 s now that the database returns one text instead of 293,000 rows, and the CSV writer copies no cell (six runs each, alternating). The second change alone cut the command's own user time from about 0.8 to 0.45 s. SQLite needs 0.4 to 0.8 s just to visit those rows, each on another page, with or without `mmap_size`. So 1 s needs a table clustered by user, or a covering index of about the table's size, and a reply that streams. Neither was built, and PostgreSQL was not timed again.
 
 **Wrong guess.** Forcing a query by user and service onto the user's index suits SQLite, which has no statistics. On PostgreSQL it took 2 s for the busiest user and a rare service, and the planner's own choice takes 0.03 s.
 
