@@ -6,8 +6,11 @@ mod input;
 #[expect(dead_code, reason = "the simulator's tests use the rest")]
 mod support;
 
+pub mod access_spool;
+pub mod address;
 pub mod cell_backward;
 pub mod cell_forward;
+pub mod console;
 pub mod datagram;
 pub mod directory;
 pub mod dns;
@@ -36,6 +39,9 @@ macro_rules! list_targets {
 }
 
 pub const TARGETS: &[Target] = list_targets!(
+    access_spool,
+    address,
+    console,
     cell_backward,
     cell_forward,
     datagram,

@@ -37,6 +37,7 @@ pub use users::backlog::{WATCHER_COMMAND, watch_backlogs};
 pub mod parsers {
     pub use crate::{
         browser::{HeadScanner, HostPolicy},
+        command::address::parse_address,
         http::{
             body::BodyFraming,
             exchange::Translator,

@@ -1,6 +1,6 @@
 //! The commands that a technician runs. Each is a caller of the control API.
 
-mod address;
+pub(crate) mod address;
 mod breaks;
 mod bundle;
 mod connect;
