@@ -79,6 +79,8 @@ async fn every_address_needs_a_session_which_a_logout_or_the_tokens_revocation_e
             assert!(response.status == 401 && !response.body.contains("<table"), "{target}: {response:?}");
         }
     }
+    let form = format!("token={}", add_token(&network, "scim").await);
+    assert_eq!(second.send_request("POST /console/login", "", &form).await.status, 403);
     network.run_admin("revoke help-desk").await.unwrap();
     add_token(&network, "help-desk").await;
     assert_eq!(second.fetch_page("").await.status, 401);
