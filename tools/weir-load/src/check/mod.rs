@@ -186,6 +186,11 @@ impl<'a> Checker<'a> {
 
     /// Checks all the events that have one `stream_id`.
     fn check_events(&mut self, events: &[NodeEvent<'_>]) {
+        // A client that repeats an open at a replica gives it another id. The first connector can report the break only
+        // when the withdrawn open reaches it.
+        let mut reporters = events.iter().filter(|it| it.1.event == BreakKind::Interrupted).map(|it| it.0);
+        let is_withdrawn = reporters.next().is_some_and(|first| reporters.any(|name| name != first))
+            && events.iter().all(|(_, event)| event.confirmed_offset == 0 && self.join_record(event).is_none());
         for (index, &(log_name, event)) in events.iter().enumerate() {
             let record = self.join_record(event);
             let (id, far_record) =
@@ -229,6 +234,7 @@ impl<'a> Checker<'a> {
             // The far node has nothing to report if the stream had not reached it or was finishing there.
             let is_unopened = record.is_none() && outcome == Some(BreakKind::Refused);
             let is_far_exempt = is_unopened
+                || is_withdrawn
                 || record.is_some()
                     && far_record.is_none_or(|far| {
                         get_elapsed(far.opened_at, event.timestamp) < CLOCK_SKEW

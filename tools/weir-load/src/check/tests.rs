@@ -118,6 +118,20 @@ fn interrupted_open_needs_no_far_report_only_if_it_is_refused() {
 }
 
 #[test]
+fn only_a_withdrawn_open_may_be_reported_late_by_the_far_node() {
+    for (has_records, confirmed_offset, expected_count) in [(false, 0, 0), (false, 1, 2), (true, 0, 2)] {
+        let violations = find_violations(|scenario| {
+            scenario.records.retain(|_| has_records);
+            scenario.logs[0].events.truncate(2);
+            scenario.logs[1].events.drain(..2);
+            let events = scenario.logs.iter_mut().flat_map(|log| &mut log.events);
+            events.for_each(|event| event.confirmed_offset = confirmed_offset);
+        });
+        assert_eq!(violations, vec![OneSidedInterruption; expected_count]);
+    }
+}
+
+#[test]
 fn open_that_races_a_connectors_death_needs_no_far_report() {
     for (killed_second, confirmed_offset, expected_count) in [(30, 0, 0), (20, 0, 1), (30, 1, 1)] {
         let mut scenario = Scenario::new();

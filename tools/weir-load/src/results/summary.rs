@@ -171,6 +171,7 @@ pub fn report_results(options: &ReportOptions) -> Result<(Value, bool)> {
         },
         "windows": options.windows.iter().cloned().chain(periodic).map(summarize_window).collect::<Vec<_>>(),
         "faults": faults,
+        "late_reports": late_count,
         "unexplained_breaks": unexplained_breaks,
         "hosts": hosts,
         "check": {
