@@ -13,3 +13,9 @@ share one scheduler. Its [stalls](stability.md) are a model of bad hosts. That l
 
 The smallest test bed for them is the scenario's 108 hosts with 512 cores. Six small hosts first answer whether the
 scenario's firewall, access links and packet faults work on such machines at all, which has never been run.
+
+## The first run, and a smaller question
+
+The first run lost no stream, but saturated the hosts' networks at 6 Gbit/s, with the tunnels' CPU time at a plateau that did not
+depend on the bytes. One machine has no such limit. So a fifth of the size, 22 hosts with 104 cores, should answer: which packets
+fill a relay's host, and does de75b2e send fewer?
