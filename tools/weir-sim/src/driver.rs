@@ -61,6 +61,8 @@ impl Simulation {
             };
             with_node!(self.workers[worker].machine, node => node.links().record_cpu_load(percent));
             with_node!(self.workers[worker].machine, node => node.links().record_round(now, delay, delay));
+        } else if !matches!(self.workers[worker].machine, Machine::Client(_)) {
+            with_node!(self.workers[worker].machine, node => node.links().record_cpu_load(self.server_cpu_percent));
         }
         for _ in 0..MAX_ITERATION_COUNT {
             while let Some(task) = self.workers[worker].tasks.pop_front() {

@@ -52,6 +52,9 @@ pub struct LoadTrial {
     /// How many seconds before the transfers they start
     #[arg(long, default_value_t = 0)]
     pub competitor_lead: u64,
+    /// The load that relays and connectors report
+    #[arg(long, default_value_t = 0)]
+    pub cpu_percent: u8,
     #[arg(long, default_value_t = 60)]
     pub seconds: u64,
     #[arg(long, default_value_t = 1)]
@@ -88,6 +91,7 @@ impl LoadTrial {
     /// Two transfers by the client that types.
     pub fn new(link: DrawnLink, seed: u64) -> Self {
         Self {
+            cpu_percent: 0,
             downlink: link.downlink,
             uplink: Some(link.uplink),
             bottleneck: Bottleneck::Clients,
@@ -116,6 +120,7 @@ impl LoadTrial {
             Bottleneck::Connector => (vec![connector], clients[0]),
         };
         let mut simulation = Simulation::new(topology, self.seed);
+        simulation.server_cpu_percent = self.cpu_percent;
         (simulation.expectation, simulation.steps_per_conservation_check) = (Expectation::Safety, 10_000);
         for &host in &hosts {
             simulation.set_link_config(LinkLocation::Downlink(host), self.downlink);

@@ -65,6 +65,8 @@ pub struct Simulation {
     pub steps_per_conservation_check: u64,
     /// The load that each of these hosts reports. It does not slow the host.
     pub cpu_loads: BTreeMap<HostId, weir_proto::wire::CpuLoad>,
+    /// What the other relays and connectors report.
+    pub server_cpu_percent: u8,
     /// A dial fails at once while a host has this many connections, as in a process without free descriptors.
     pub socket_limits: BTreeMap<HostId, usize>,
     pub(crate) has_raw_sockets: bool,
@@ -111,6 +113,7 @@ impl Simulation {
             has_raw_sockets: false,
             steps_per_conservation_check: 1,
             cpu_loads: BTreeMap::new(),
+            server_cpu_percent: 0,
             socket_limits: BTreeMap::new(),
             network: Network::new(&topology, seed, started_at),
             processes: topology.hosts.iter().map(create_process).collect(),

@@ -136,8 +136,8 @@ impl<T: Copy> Link<T> {
             (Item::Frame(Frame::Close(CloseReason::UnsupportedVersion)), _) => {
                 Err(Failure::Remote(CloseReason::Refused(AdmissionError::UnsupportedVersion)))
             }
-            (Item::Frame(Frame::Report { record_counts, delays, is_cpu_saturated }), _) => {
-                Ok(self.bulk.handle_report(now, &record_counts, delays, is_cpu_saturated).map(|()| None)?)
+            (Item::Frame(Frame::Report { record_counts, delays, cpu_use }), _) => {
+                Ok(self.bulk.handle_report(now, &record_counts, delays, cpu_use).map(|()| None)?)
             }
             (Item::Frame(Frame::Demand(demand)), _) => {
                 self.bulk.handle_demand(demand.limit_weight(self.shares.entries.len()));

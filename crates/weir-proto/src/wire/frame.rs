@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 use weir_directory::{GroupId, Name, SignedCredential, SignedHead, SignedStatus, Update};
 
 use super::{
-    Allocation, CELL_SIZE, CircuitId, CloseReason, Delays, Demand, Lane, Payload, RUN_HEADER_SIZE, RecordHeader,
-    RunHeader, Teardown, Violation, decode_prefix, run::RUN_BIT,
+    Allocation, CELL_SIZE, CircuitId, CloseReason, CpuUse, Delays, Demand, Lane, Payload, RUN_HEADER_SIZE,
+    RecordHeader, RunHeader, Teardown, Violation, decode_prefix, run::RUN_BIT,
 };
 
 /// The largest TLS plaintext.
@@ -152,8 +152,7 @@ pub enum Frame<'a> {
     Report {
         record_counts: Vec<u16>,
         delays: Option<Delays>,
-        /// Asks for fewer and longer bursts.
-        is_cpu_saturated: bool,
+        cpu_use: CpuUse,
     },
     /// Asks the dialer for this many bulk connections.
     ConnectionRequest {

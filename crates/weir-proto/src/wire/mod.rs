@@ -29,7 +29,7 @@ pub use message::{
     Acceptance, BodyWriter, Break, EndedSession, Introduction, LENGTH_SIZE, Message, Progress, Routing, Signal,
     encode_item, get_item_size, read_message,
 };
-pub use paced::{Allocation, Delays, Demand, MAX_BULK_CONNECTION_COUNT, RecordHeader};
+pub use paced::{Allocation, CpuUse, Delays, Demand, MAX_BULK_CONNECTION_COUNT, RecordHeader};
 pub use reason::{CloseReason, Outcome, Reason, Teardown, Violation};
 pub use run::{CpuLoad, MAX_RUN_LENGTH, RUN_HEADER_SIZE, RunHeader};
 

@@ -23,16 +23,29 @@ pub struct Delays {
     pub latest_above_min: u32,
     /// The largest increase from one record to the next.
     pub max_rise: u32,
+    /// From the arrival of the first record that has the latest one's `sent_at` to the arrival of the latest.
+    pub burst_span: u32,
 }
 
 impl Delays {
-    /// Adds a record's delay to `earlier`. `previous` is the delay of the record before it.
-    pub fn include(earlier: Option<Self>, previous: u32, delay: u32) -> Self {
+    /// Adds a record's delay to `earlier`. `previous` is the delay of the record before it, and `first` that of the
+    /// first in its burst.
+    pub fn include(earlier: Option<Self>, first: u32, previous: u32, delay: u32) -> Self {
         let subtract = |other: u32| (delay.wrapping_sub(other) as i32).max(0) as u32;
         let latest_above_min = earlier.map_or(0, |earlier| subtract(earlier.min));
         let max_rise = subtract(previous).max(earlier.map_or(0, |earlier| earlier.max_rise));
-        Self { min: delay.wrapping_sub(latest_above_min), latest_above_min, max_rise }
+        Self { min: delay.wrapping_sub(latest_above_min), latest_above_min, max_rise, burst_span: subtract(first) }
     }
+}
+
+/// How much the CPU at one end of a link matters to the pacer at the other.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum CpuUse {
+    Light,
+    /// The cost of each packet matters, so bursts should be fewer and longer.
+    Busy,
+    /// Records also wait for the CPU, so their delays are no evidence of loss.
+    Saturated,
 }
 
 /// What a link asks of its connector's port.

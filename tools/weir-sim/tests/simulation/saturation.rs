@@ -4,7 +4,10 @@ use std::{cell::RefCell, rc::Rc, time::Duration};
 
 use weir_directory::Role;
 use weir_proto::wire::{CELL_SIZE, CpuLoad, Item, Lane, Outcome, Reason, RunHeader, read_item};
-use weir_sim::{AccessLink, Degradation, Expectation, Failure, Fault, HostId, Simulation, StreamHandle, StreamPlan};
+use weir_sim::{
+    AccessLink, Degradation, DrawnLink, Expectation, Failure, Fault, HostId, LoadTrial, Simulation, StreamHandle,
+    StreamPlan,
+};
 
 use crate::{credit::count_read_bytes, support::*};
 
@@ -95,6 +98,20 @@ fn uploads_share_a_connectors_port_whatever_their_last_relay() -> TestResult {
     let results: Vec<_> = (1..=8).map(|seed| measure_uploads(CpuLoad::Saturated, seed)).collect::<Result<_, _>>()?;
     println!("bytes per acknowledgement, least and mean: {results:?}");
     assert!(results.iter().all(|[_, least, mean]| *least > mean / 3));
+    Ok(())
+}
+
+#[test]
+fn a_busy_cpu_adds_little_to_the_queue_of_a_slow_link() -> TestResult {
+    for link in ["rate=4 delay=30 queue=400", "rate=30 delay=15 queue=200", "rate=6 delay=10 queue=300 aggregation=5"] {
+        let link = link.parse().expect("a valid link");
+        let measure_delay = |cpu_percent| {
+            let trial = LoadTrial::new(DrawnLink { downlink: link, uplink: link, is_upload: false }, 1);
+            LoadTrial { cpu_percent, seconds: 20, ..trial }.run().map(|result| result.get_added_p99())
+        };
+        let [light, busy] = [measure_delay(0)?, measure_delay(60)?];
+        assert!(busy < light * 3 / 2 + millis(5), "{busy:?} against {light:?} on {link}");
+    }
     Ok(())
 }
 

@@ -24,7 +24,7 @@ use super::{
 };
 use crate::{
     Instant,
-    wire::{Allocation, Delays, Demand, Frame, MAX_RECORD_SIZE, RecordHeader, Violation},
+    wire::{Allocation, CpuUse, Delays, Demand, Frame, MAX_RECORD_SIZE, RecordHeader, Violation},
 };
 
 /// Why a link has stopped writing paced cells.
@@ -38,7 +38,7 @@ pub(super) enum BulkLimit {
 pub(super) struct BulkTransport {
     is_paced: bool,
     /// Of this node, when the link last wrote a record.
-    pub is_cpu_saturated: bool,
+    pub cpu_use: CpuUse,
     pub connections: BulkConnections,
     pub receiver: BulkReceiver,
     /// Most links never need it.
@@ -60,7 +60,7 @@ impl BulkTransport {
         let (receiver, ping_baseline) = Default::default();
         Self {
             is_paced,
-            is_cpu_saturated: false,
+            cpu_use: CpuUse::Light,
             connections: BulkConnections::new(is_paced),
             receiver,
             outbound: None,
@@ -234,7 +234,7 @@ impl BulkTransport {
     /// Returns the report that waits for `connection`, after the port's allocation if that has changed.
     pub fn take_report_frames(&mut self, now: Instant, connection: Connection) -> [Option<Frame<'static>>; 2] {
         let (byte_count, delays) = self.receiver.get_arrivals();
-        let report = self.receiver.take_requested_report(connection, self.is_cpu_saturated);
+        let report = self.receiver.take_requested_report(connection, self.cpu_use);
         if let (Some(port), Some(_)) = (&mut self.port, &report) {
             port.inbound_allocation = port.inbound.record_report(now, byte_count, delays);
         }
@@ -268,12 +268,12 @@ impl BulkTransport {
         now: Instant,
         record_counts: &[u16],
         delays: Option<Delays>,
-        is_peer_saturated: bool,
+        peer_cpu_use: CpuUse,
     ) -> Result<(), Violation> {
         let outbound = self.outbound.as_deref_mut().ok_or(Violation::UnexpectedFrame)?;
-        let is_cpu_saturated = is_peer_saturated || self.is_cpu_saturated;
+        let cpu_use = peer_cpu_use.max(self.cpu_use);
         let port = self.port.as_ref().map(|port| &port.outbound);
-        let report = Report { record_counts, delays, is_cpu_saturated, port };
+        let report = Report { record_counts, delays, cpu_use, port };
         outbound.handle_report(now, report, self.ping_baseline, &mut self.connections)?;
         self.select_connection(now);
         self.has_window_update = true;

@@ -12,7 +12,7 @@ use crate::{
         Connection,
         rate::{Membership, PACKET_SIZE, PingBaseline, RateController},
     },
-    wire::{Delays, RecordHeader, Violation},
+    wire::{CpuUse, Delays, RecordHeader, Violation},
 };
 
 /// The bulk connections have failed if the peer answers pings, and a record does not arrive in two RTTs and this long.
@@ -188,7 +188,7 @@ impl Outbound {
         }
         let mut has_loss = false;
         // A saturated node serves its connections late and in turn, which looks like reordering or a retransmission.
-        let margin = if report.is_cpu_saturated { MIN_RETRANSMISSION_TIMEOUT } else { REORDERING_MARGIN };
+        let margin = if report.is_cpu_saturated() { MIN_RETRANSMISSION_TIMEOUT } else { REORDERING_MARGIN };
         // So does one that has been descheduled. The connection that it reads first shows that pause as a rise in delay.
         let margin = margin + Duration::from_micros(report.delays.map_or(0, |delays| delays.max_rise).into());
         let max_hold_time = if controller.is_path_long() { rtt / 2 } else { Duration::ZERO };
@@ -196,7 +196,7 @@ impl Outbound {
             controller.record_loss(now, &record);
             has_loss = true;
         }
-        let is_alone = (connections.open.len() <= 1 || now >= self.multipath_until) && !report.is_cpu_saturated;
+        let is_alone = (connections.open.len() <= 1 || now >= self.multipath_until) && !report.is_cpu_saturated();
         let spike = report.delays.filter(|_| is_alone).and_then(|delays| find_spike(delays, rtt));
         let spike = spike.filter(|&spike| spike > controller.get_port_delay());
         // A kernel whose slow start lags behind the model holds records for up to an RTT.
@@ -215,7 +215,7 @@ impl Outbound {
         let delays = report.delays.filter(|_| spike.is_none());
         if let Some(delays) = delays {
             controller.seed_baseline(pings, delays);
-            controller.adapt_burst(report.is_cpu_saturated, delays);
+            controller.adapt_burst(report.cpu_use, &newest, delays);
         }
         if let Some(port) = report.port {
             controller.apply_allocation(now, port.record_report(now, byte_count, report.delays));
@@ -246,7 +246,7 @@ pub(super) struct Report<'a> {
     pub record_counts: &'a [u16],
     pub delays: Option<Delays>,
     /// At either end.
-    pub is_cpu_saturated: bool,
+    pub cpu_use: CpuUse,
     /// At a connector.
     pub port: Option<&'a Membership>,
 }
@@ -256,6 +256,12 @@ fn find_spike(delays: Delays, rtt: Duration) -> Option<Duration> {
     let rise = Duration::from_micros(delays.max_rise.into());
     let is_recovery = (rtt * 3 / 4..rtt * 3).contains(&rise) || rise >= MIN_RETRANSMISSION_TIMEOUT;
     (is_recovery && rise > MIN_RETRANSMISSION_DELAY).then_some(rise)
+}
+
+impl Report<'_> {
+    fn is_cpu_saturated(&self) -> bool {
+        self.cpu_use == CpuUse::Saturated
+    }
 }
 
 #[cfg(test)]
@@ -274,7 +280,7 @@ mod tests {
         }
         (1..=40).find(|&second| {
             let (now, record_counts) = (sent_at + Duration::from_secs(second.into()), &[0, get_count(second)]);
-            let report = Report { record_counts, delays: None, is_cpu_saturated: false, port: None };
+            let report = Report { record_counts, delays: None, cpu_use: CpuUse::Light, port: None };
             outbound.handle_report(now, report, PingBaseline::default(), &mut BulkConnections::new(true)).unwrap();
             outbound.handle_pong(now, now - RTT, RTT)
         })
@@ -289,8 +295,8 @@ mod tests {
             outbound.record_sent(sent_at, Connection::Bulk(index), header, PACKET_SIZE, true);
         }
         let (now, mut connections) = (sent_at + interval + rtt, BulkConnections::new(true));
-        let delays = Some(Delays { min: 0, latest_above_min: 0, max_rise: max_rise_ms * 1000 });
-        let report = Report { record_counts: &[0, 0, 1], delays, is_cpu_saturated: false, port: None };
+        let delays = Some(Delays { min: 0, latest_above_min: 0, max_rise: max_rise_ms * 1000, burst_span: 0 });
+        let report = Report { record_counts: &[0, 0, 1], delays, cpu_use: CpuUse::Light, port: None };
         outbound.handle_report(now, report, PingBaseline::default(), &mut connections).unwrap();
         outbound.sender.has_lost_record(Connection::Bulk(0))
     }

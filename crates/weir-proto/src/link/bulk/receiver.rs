@@ -4,7 +4,7 @@ use super::early_records::EarlyRecords;
 use crate::{
     Instant,
     link::{Connection, rate::MIN_SAMPLE_SIZE},
-    wire::{Delays, Frame, RecordHeader, Violation},
+    wire::{CpuUse, Delays, Frame, RecordHeader, Violation},
 };
 
 #[derive(Debug, Default)]
@@ -17,6 +17,8 @@ pub(in crate::link) struct BulkReceiver {
     delays: Option<Delays>,
     byte_count: u64,
     latest_delay: Option<u32>,
+    /// The `sent_at` of the latest burst, and the delay of its first record.
+    burst: Option<(u32, u32)>,
     /// Where the sender last asked for a report that has not been sent.
     requested_on: Option<Connection>,
     /// A record has arrived since the last report that went with a pong.
@@ -42,7 +44,10 @@ impl BulkReceiver {
         let is_newest = (distance as i32) >= 0 && self.early_records.is_newest(distance as usize);
         if is_newest && header.sent_at != 0 && !(1..MIN_SAMPLE_SIZE).contains(&record.len()) {
             let delay = (now.as_micros() as u32).wrapping_sub(header.sent_at);
-            self.delays = Some(Delays::include(self.delays, self.latest_delay.replace(delay).unwrap_or(delay), delay));
+            self.burst.take_if(|(sent_at, _)| *sent_at != header.sent_at);
+            let (_, first) = *self.burst.get_or_insert((header.sent_at, delay));
+            self.delays =
+                Some(Delays::include(self.delays, first, self.latest_delay.replace(delay).unwrap_or(delay), delay));
         }
         (self.has_unconfirmed_records, self.byte_count) = (true, self.byte_count + record.len() as u64);
         if header.is_report_requested {
@@ -91,10 +96,10 @@ impl BulkReceiver {
         (self.byte_count, self.delays)
     }
 
-    pub fn take_requested_report(&mut self, connection: Connection, is_cpu_saturated: bool) -> Option<Frame<'static>> {
+    pub fn take_requested_report(&mut self, connection: Connection, cpu_use: CpuUse) -> Option<Frame<'static>> {
         self.requested_on.take_if(|requested_on| *requested_on == connection)?;
         self.byte_count = 0;
-        Some(Frame::Report { record_counts: self.record_counts.clone(), delays: self.delays.take(), is_cpu_saturated })
+        Some(Frame::Report { record_counts: self.record_counts.clone(), delays: self.delays.take(), cpu_use })
     }
 
     /// A report that precedes a pong tells the peer whether its bulk connections work.
@@ -102,7 +107,7 @@ impl BulkReceiver {
         std::mem::take(&mut self.has_unconfirmed_records).then(|| Frame::Report {
             record_counts: self.record_counts.clone(),
             delays: None,
-            is_cpu_saturated: false,
+            cpu_use: CpuUse::Light,
         })
     }
 }

@@ -239,7 +239,7 @@ impl Bottleneck {
     fn measure_queue(&mut self, now: Instant, common_delay: f64) -> f64 {
         let rise = common_delay - std::mem::replace(&mut self.common_delay, common_delay);
         let min = ((common_delay - self.get_jitter_margin()) * 1e6) as u32;
-        let delays = Delays { min, latest_above_min: 0, max_rise: (rise * 1e6) as u32 };
+        let delays = Delays { min, latest_above_min: 0, max_rise: (rise * 1e6) as u32, burst_span: 0 };
         let sent_at = now - Duration::from_secs_f64(common_delay + self.estimator.get_round());
         let record = SentRecord { sent_at, ..SentRecord::default() };
         // The links drain at the same times.
@@ -346,7 +346,8 @@ mod tests {
         }
         for step in 1..=50 {
             for (key, delay_ms) in delays_ms.iter().enumerate() {
-                let delays = Delays { min: get_offset(key) + 1000 * delay_ms, latest_above_min: 0, max_rise: 0 };
+                let delays =
+                    Delays { min: get_offset(key) + 1000 * delay_ms, latest_above_min: 0, max_rise: 0, burst_span: 0 };
                 let (now, demand) = (start + Duration::from_millis(10) * step, Demand::new(1e6, 1.0, 0.0));
                 bottleneck.record_report(now, (key, demand), 5000, Some(delays));
             }

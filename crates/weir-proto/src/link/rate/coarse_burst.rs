@@ -1,41 +1,48 @@
-//! Lengthens a link's bursts while the CPU at either end is saturated.
+//! Lengthens a link's bursts while the CPU at either end is busy.
 //!
-//! A millisecond of a slow flow is one packet, and thousands of those cost a relay more in system calls than in bytes.
-//! Longer bursts add a queue only on a slow path, so their spacing on arrival limits them.
-//! `journal/round-priorities.md` has the measurements.
+//! A millisecond of a slow flow is one packet, and thousands of those cost a host more than their bytes do. A link that
+//! backs off would then add to that load. Longer bursts add a queue only on a slow path, so their spacing on arrival
+//! limits them. `journal/round-priorities.md` and `journal/full-size.md` have the measurements.
 
 use super::PACKET;
-use crate::wire::Delays;
 
 /// One turn of link credit, with its headers.
 const MAX_BURST_SIZE: f64 = 132.0 * 1024.0;
 /// A burst is at most this much of the rate, so that a flow never looks idle.
 const MAX_BURST_TIME: f64 = 0.8;
 /// A burst that takes longer than this to arrive is shortened.
-const MAX_DISPERSION_MICROS: f64 = 5000.0;
-/// A burst beyond this size gains less, and may take less time.
-const SHORT_BURST_SIZE: f64 = 32.0 * 1024.0;
-const MAX_LONG_DISPERSION_MICROS: f64 = 1000.0;
-/// A saturated worker serves a link about this late.
+const MAX_SPAN_MICROS: f64 = 2000.0;
+const SPAN_DECAY: f64 = 0.9;
+/// A single packet has no spacing, so the size grows by this much for each report until a burst has two.
+const PROBE_STEP: f64 = PACKET / 16.0;
+/// A busy worker serves a link up to this late.
 const MAX_SLACK: f64 = 0.02;
 
 #[derive(Debug, Default)]
 pub(super) struct CoarseBurst {
-    /// 0 unless a CPU is saturated.
+    /// 0 unless a CPU is busy.
     size: f64,
+    /// Decaying sums over recent bursts. Wi-Fi delivers most short bursts at once, so only their ratio shows its rate.
+    train_bytes: f64,
+    span_micros: f64,
 }
 
 impl CoarseBurst {
-    pub fn record_report(&mut self, is_cpu_saturated: bool, delays: Delays) {
-        // The size at which a burst would take `micros` to arrive.
-        let scale_size = |micros: f64| self.size * (micros / f64::from(delays.latest_above_min)).clamp(0.5, 4.0);
-        let size = scale_size(MAX_DISPERSION_MICROS).min(SHORT_BURST_SIZE).max(scale_size(MAX_LONG_DISPERSION_MICROS));
-        self.size = if is_cpu_saturated { size.clamp(PACKET, MAX_BURST_SIZE) } else { 0.0 };
+    /// `train_bytes` directly followed the first record of a burst, and arrived within `span_micros` of it.
+    pub fn record_report(&mut self, is_cpu_busy: bool, train_bytes: f64, span_micros: f64) {
+        let size = if train_bytes > 0.0 {
+            self.train_bytes = SPAN_DECAY * self.train_bytes + train_bytes;
+            self.span_micros = SPAN_DECAY * self.span_micros + span_micros;
+            (self.train_bytes * MAX_SPAN_MICROS / self.span_micros).min(2.0 * self.size)
+        } else {
+            self.size.max((self.size + PROBE_STEP).min(2.0 * PACKET))
+        };
+        self.size = if is_cpu_busy { size.clamp(PACKET, MAX_BURST_SIZE) } else { 0.0 };
     }
 
     /// Returns the delay that is put down to the CPU and not to the path. It is small on a path that limits bursts.
     pub fn get_slack(&self) -> f64 {
-        MAX_SLACK * (self.size / SHORT_BURST_SIZE).min(1.0)
+        MAX_SLACK * (self.size / MAX_BURST_SIZE).powi(2)
     }
 
     /// Returns the least size of a record and of a burst. A burst has several records, so that it has a spacing.
@@ -49,20 +56,20 @@ impl CoarseBurst {
 mod tests {
     use super::*;
 
-    /// Returns the largest burst of the last 20 of 40 reports.
-    fn find_burst_size(is_cpu_saturated: bool, rate: f64, bottleneck_rate: f64) -> f64 {
+    /// Returns the largest burst of the last 40 of 80 reports. Every other one is requested by a burst's first record.
+    fn find_burst_size(is_cpu_busy: bool, rate: f64, bottleneck_rate: f64) -> f64 {
         let mut burst = CoarseBurst::default();
-        let send_burst = |_| {
+        let send_burst = |index: u32| {
             let (record_size, size) = burst.get_sizes(rate);
-            let latest_above_min = ((size - record_size) / bottleneck_rate * 1e6) as u32;
-            burst.record_report(is_cpu_saturated, Delays { min: 0, latest_above_min, max_rise: 0 });
+            let train_bytes = (size - record_size.max(PACKET)).max(0.0) * f64::from(index % 2);
+            burst.record_report(is_cpu_busy, train_bytes, train_bytes / bottleneck_rate * 1e6);
             size
         };
-        (0..40).map(send_burst).collect::<Vec<_>>().split_off(20).into_iter().fold(0.0, f64::max)
+        (0..80).map(send_burst).collect::<Vec<_>>().split_off(40).into_iter().fold(0.0, f64::max)
     }
 
     #[test]
-    fn bursts_grow_only_under_saturation_and_only_as_far_as_the_path_and_the_rate_allow() {
+    fn bursts_grow_only_for_a_busy_cpu_and_only_as_far_as_the_path_and_the_rate_allow() {
         assert_eq!(find_burst_size(false, 1e6, 1e9), 0.0);
         assert!(find_burst_size(true, 2e5, 1e9) > MAX_BURST_SIZE - PACKET);
         assert!(find_burst_size(true, 1e4, 1e9) <= 1e4 * MAX_BURST_TIME);

@@ -26,7 +26,7 @@ pub(super) use self::{
 pub use self::{bottleneck::BottleneckEstimate, port::Port};
 use crate::{
     Instant,
-    wire::{Allocation, CELL_SIZE, Delays, Demand},
+    wire::{Allocation, CELL_SIZE, CpuUse, Delays, Demand},
 };
 
 /// The plaintext of a TLS record that fills one TCP packet on an Ethernet path.
@@ -375,9 +375,12 @@ impl RateController {
         }
     }
 
-    /// Called before [`Self::handle_report`], with whether the CPU at either end is saturated.
-    pub fn adapt_burst(&mut self, is_cpu_saturated: bool, delays: Delays) {
-        self.pacer.coarse_burst.record_report(is_cpu_saturated, delays);
+    /// Called before [`Self::handle_report`], with the higher `cpu_use` of the two ends.
+    pub fn adapt_burst(&mut self, cpu_use: CpuUse, record: &SentRecord, delays: Delays) {
+        // A policer drops the end of a long burst, and a port's controller takes the bursts of its links for a queue.
+        let is_needed = cpu_use >= if self.is_port_limited() { CpuUse::Saturated } else { CpuUse::Busy };
+        let is_enabled = is_needed && !self.is_capped(record.sent_at);
+        self.pacer.coarse_burst.record_report(is_enabled, record.train_bytes.into(), delays.burst_span.into());
     }
 
     pub fn seed_baseline(&mut self, pings: PingBaseline, delays: Delays) {

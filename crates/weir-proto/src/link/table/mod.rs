@@ -452,9 +452,7 @@ impl<T: Copy> LinkTable<T> {
     ) -> usize {
         let Some(link) = self.links.get_mut(id).filter(|link| link.is_connected) else { return 0 };
         link.cpu_load = self.cpu.get_load(now);
-        // Long bursts lengthen the queue of a full port, and a link between servers has long writes without them.
-        link.bulk.is_cpu_saturated =
-            if link.peer.role == Role::Client { link.cpu_load > CpuLoad::Normal } else { self.cpu.is_full(now) };
+        link.bulk.cpu_use = self.cpu.get_use(now, link.peer.role);
         link.receiver.is_saturated = self.cpu.is_any_saturated(now);
         link.cpu_load = link.cpu_load.max(self.accounts.get_bandwidth_load(now));
         let mut writer = RecordWriter::new(buffer);

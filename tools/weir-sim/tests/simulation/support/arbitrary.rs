@@ -3,7 +3,7 @@
 use rand::{RngExt, rngs::StdRng, seq::IndexedRandom};
 use weir_directory::{AdmissionError, Name};
 use weir_proto::wire::{
-    AccountId, Allocation, Break, CircuitId, CloseReason, Delays, Demand, Frame, Gossip, Lane, Message, Notice,
+    AccountId, Allocation, Break, CircuitId, CloseReason, CpuUse, Delays, Demand, Frame, Gossip, Lane, Message, Notice,
     Outcome, Progress, Reason, RecordHeader, Routing, Signal, Teardown,
 };
 
@@ -93,9 +93,10 @@ pub fn draw_frame(rng: &mut StdRng) -> Vec<u8> {
         13 => Frame::Notice { circuit, notice: Notice::Draining { hop_index: first as u8 } },
         14 => Frame::Paced(RecordHeader { sequence: first as u32, sent_at: second as u32, is_report_requested: flag }),
         17 => Frame::Report {
-            is_cpu_saturated: second % 2 == 0,
+            cpu_use: [CpuUse::Light, CpuUse::Busy, CpuUse::Saturated][second as usize % 3],
             record_counts: vec![first as u16; second as usize % 3],
             delays: flag.then_some(Delays {
+                burst_span: (first ^ third) as u32,
                 min: first as u32,
                 latest_above_min: second as u32,
                 max_rise: third as u32,
