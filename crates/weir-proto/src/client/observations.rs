@@ -15,7 +15,7 @@ use crate::{
     gossip::get_uptime,
     link::{LinkHealth, LinkId},
     time::Backoff,
-    wire::{PATH_RELAY_COUNT, Reason, RelayShortage},
+    wire::{Gossip, PATH_RELAY_COUNT, Reason},
 };
 
 /// The interval between queries is an eighth of the outage's age, within these bounds.
@@ -55,6 +55,8 @@ struct RelayReport {
 pub(super) struct ConnectorWatch {
     /// The connector's process, and when its first handshake finished.
     pub process: Option<(u64, Instant)>,
+    /// The links whose relay has answered that the connector is absent, and will send a notification of any change.
+    pub subscribed_links: Vec<LinkId>,
     poll_at: Instant,
     answered_at: Instant,
     presence: Presence,
@@ -144,18 +146,17 @@ impl StatusView<'_> {
 
 impl Client {
     /// The entry relay of `link` has answered a query for `sites`, and its statuses have been stored.
-    pub(super) fn record_observations(
-        &mut self,
-        now: Instant,
-        link: LinkId,
-        sites: &[Name],
-        shortage: Option<RelayShortage>,
-        unreachable_relays: &[Name],
-    ) {
-        let shortage = shortage.map(|shortage| ShortageReport::new(now, shortage));
-        if let Some(link) = self.links.get(link) {
-            self.relay_reports.answer_times.insert(link.peer().name.clone(), now);
-        }
+    pub(super) fn record_observations(&mut self, now: Instant, link: LinkId, sites: &[Name], answer: &Gossip) {
+        let Some(relay) = self.links.get(link).map(|link| link.peer().name.clone()) else { return };
+        let shortage = answer.relay_shortage.clone().map(|shortage| ShortageReport::new(now, shortage));
+        let unreachable_relays = answer.unreachable_relays.as_slice();
+        self.relay_reports.answer_times.insert(relay.clone(), now);
+        // A relay behind a partition would not learn of the connector's return.
+        let is_informed = |&key: &SessionKey| {
+            answer.query_sites.contains(&self.sessions[key].route.site)
+                && (!self.is_cut_off(now, key, &relay) || self.is_site_unreachable(now, key))
+        };
+        let subscribed_sessions: Vec<_> = self.sessions.keys().filter(is_informed).collect();
         shortage.iter().for_each(|shortage| self.check_shortage(now, shortage));
         let reports = &mut self.relay_reports.answers;
         reports.retain(|&id, _| self.links.get(id).is_some());
@@ -176,6 +177,9 @@ impl Client {
             if was_absent && !watch.is_connector_absent() {
                 state.retries.backoff = Backoff::default();
             }
+            let is_absent = watch.is_connector_absent();
+            watch.subscribed_links.retain(|&other| is_absent && other != link && self.links.get(other).is_some());
+            watch.subscribed_links.extend((is_absent && subscribed_sessions.contains(&key)).then_some(link));
             let replicas = self.directory.mesh().get_connectors(&state.route.site);
             let has_replica = |signed_since| replicas.iter().any(|replica| view.is_attached(replica, signed_since));
             let is_replica_only = watch.is_connector_absent() && has_replica(Instant::ZERO);
@@ -185,6 +189,24 @@ impl Client {
             watch.replica_only_since = is_replica_only.then(|| since.unwrap_or(first_time));
             watch.answered_at = now;
         }
+    }
+
+    /// Ends the subscriptions on `link`. Sessions that nothing waits for ask again a little later, since all of the site's
+    /// clients get the notification at once.
+    pub(super) fn handle_notification(&mut self, now: Instant, link: LinkId) {
+        for (key, state) in self.sessions.iter_mut().filter(|(_, it)| it.watch.subscribed_links.contains(&link)) {
+            let is_awaited = self.engine.sessions[key].has_undelivered_data();
+            let poll_at = now + if is_awaited { Duration::ZERO } else { self.engine.get_idle_delay(now, key, now) };
+            state.watch.subscribed_links.retain(|&other| other != link);
+            state.watch.poll_at = poll_at;
+            self.session_timers.schedule(key, &mut state.queued_deadline, poll_at);
+        }
+        self.entries.invalidate_link(link);
+    }
+
+    /// Whether the session builds no circuit until a notification or an answer shows its connector.
+    pub(super) fn is_awaiting_connector(&self, key: SessionKey) -> bool {
+        self.sessions[key].watch.subscribed_links.iter().any(|&link| !self.is_link_silent(link))
     }
 
     /// Dials relays that `shortage` leaves out. One that answers shows a partition, for which no stream is reset.
@@ -218,6 +240,18 @@ impl Client {
     pub(super) fn request_observations(&mut self, now: Instant, key: SessionKey) -> Instant {
         let (session, state) = (&self.engine.sessions[key], &self.sessions[key]);
         let Some(outage) = session.outage().filter(|_| !session.streams.is_empty()) else { return Instant::NEVER };
+        // Each entry relay is asked, so that none can withhold the notification alone.
+        let heard =
+            self.links.iter().filter(|(_, it)| it.is_welcomed() && it.get_health(now) == LinkHealth::Responsive);
+        let unsubscribed: Vec<_> =
+            heard.map(|(id, _)| id).filter(|it| !state.watch.subscribed_links.contains(it)).collect();
+        // A row of the reset rule counts only while answers keep confirming it.
+        let has_reset_row = state.watch.is_replica_only()
+            || matches!(state.watch.presence, Presence::Lost { is_closed: true, .. })
+            || self.relay_reports.answers.values().any(|it| it.shortage.is_some());
+        if unsubscribed.is_empty() && self.is_awaiting_connector(key) && (session.is_closed() || !has_reset_row) {
+            return Instant::NEVER;
+        }
         if now < state.watch.poll_at {
             return state.watch.poll_at;
         }
@@ -225,7 +259,11 @@ impl Client {
         let is_connector_in_doubt = state.watch.is_connector_absent()
             || (outage.cause.reason == Reason::ConnectorLinkLost && !session.is_parked())
             || (state.builds.is_empty() && (session.is_parked() || session.is_closed()));
-        if is_connector_in_doubt && let Some(link) = self.select_any_entry(now) {
+        let links = match state.watch.is_connector_absent() && !unsubscribed.is_empty() {
+            true => unsubscribed,
+            false => is_connector_in_doubt.then(|| self.select_any_entry(now)).flatten().into_iter().collect(),
+        };
+        for link in links {
             self.entries.request_statuses(now, link, &state.route.site, MIN_POLL_INTERVAL / 2);
         }
         // Only a network with at most one relay to spare can be short of relays unnoticed.

@@ -50,6 +50,13 @@ impl Client {
 
     /// Starts the build that the session needs next, if any. Returns when to decide again.
     pub(super) fn plan_builds(&mut self, now: Instant, key: SessionKey) -> Instant {
+        if self.is_awaiting_connector(key) {
+            // Its streams wait for the reset rule, and new ones go to a replica.
+            if self.sessions[key].is_accepting {
+                self.stop_accepting(now, key);
+            }
+            return if self.sessions[key].builds.is_empty() { Instant::NEVER } else { now + TIMEOUT_CHECK_INTERVAL };
+        }
         if self.is_session_degraded(now, key) {
             self.sessions[key].retries.record_degradation(now);
         }

@@ -77,7 +77,7 @@ impl Client {
     }
 
     /// Whether `entry` reaches no last relay of a connector that the session may use.
-    fn is_cut_off(&self, now: Instant, key: SessionKey, entry: &Name) -> bool {
+    pub(super) fn is_cut_off(&self, now: Instant, key: SessionKey, entry: &Name) -> bool {
         let (state, unreachable) = (&self.sessions[key], self.health.list_unreachable(now, entry));
         let may_use = |it: &&Name| self.engine.sessions[key].peer.is_some() || !state.excluded_connectors.contains(it);
         let connectors = self.directory.mesh().get_connectors(&state.route.site).iter().filter(may_use);

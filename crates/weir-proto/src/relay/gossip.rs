@@ -3,7 +3,7 @@
 //! Neighbors tell each other their directory version, and the one that is ahead pushes a delta. Each relay subscribes
 //! to the statuses of the next running relay on the mesh's ring, which keeps the graph connected, and of three at
 //! random, which makes its diameter logarithmic. A relay so receives each status four times at any network size.
-//! Clients are never pushed to. They ask when they need a path, and get only the statuses that bear on it.
+//! Clients are never pushed statuses. They ask when they need a path, and get only the statuses that bear on it.
 
 use std::time::Duration;
 
@@ -73,6 +73,8 @@ pub(super) struct GossipState {
     /// A client's unanswered query.
     query_sites: Option<Vec<Name>>,
     update_window: u32,
+    /// The sites of that query to which the client has subscribed.
+    subscribed_sites: Vec<Name>,
     /// The link is in `Relay::unanswered_links`.
     is_answer_queued: bool,
     forgeries: Option<Box<TokenBucket>>,
@@ -82,6 +84,10 @@ pub(super) struct GossipState {
 impl GossipState {
     pub fn is_needed(&self, now: Instant) -> bool {
         self.is_peer_subscribed || now - self.needed_at < Duration::from_secs(10)
+    }
+
+    pub fn has_query(&self) -> bool {
+        self.query_sites.is_some()
     }
 
     fn is_current(&self, announcement: Announcement, change_count: u64) -> bool {
@@ -98,8 +104,10 @@ impl Relay {
         if role == Role::Client {
             state.gossip.peer_version = Some(gossip.directory_version);
             state.gossip.update_window = gossip.update_window;
-            state.gossip.query_sites = Some(gossip.query_sites);
             self.refresh_directory(now);
+            let sites = if gossip.is_subscribed { self.subscribe_client(id, &gossip.query_sites) } else { Vec::new() };
+            let Some(LinkState { gossip: state, .. }) = self.link_states.get_mut(id) else { return };
+            (state.query_sites, state.subscribed_sites) = (Some(gossip.query_sites), sites);
             self.answer_query(now, id);
             return;
         }
@@ -178,14 +186,15 @@ impl Relay {
             self.link_states.get_mut(id).into_iter().for_each(|state| state.gossip.is_answer_queued = false);
             failure_count += usize::from(!self.answer_query(now, id));
         }
+        self.notify_subscribers();
     }
 
     /// Returns false if the client's query must wait for a later tick.
     fn answer_query(&mut self, now: Instant, id: LinkId) -> bool {
-        if self.link_states.get(id).is_some_and(|state| state.gossip.query_sites.is_some()) {
+        if self.link_states.get(id).is_some_and(|state| state.gossip.has_query()) {
             self.send_gossip(now, id);
         }
-        let Some(state) = self.link_states.get_mut(id).filter(|it| it.gossip.query_sites.is_some()) else {
+        let Some(state) = self.link_states.get_mut(id).filter(|it| it.gossip.has_query()) else {
             return true;
         };
         if !std::mem::replace(&mut state.gossip.is_answer_queued, true) {
@@ -229,7 +238,7 @@ impl Relay {
                 &mut self.rng,
             );
             gossip.groups = directory.get_policy_groups(&signed.credential).into_owned();
-            gossip.unix_time = self.shared.unix_time();
+            (gossip.unix_time, gossip.query_sites) = (self.shared.unix_time(), state.subscribed_sites.clone());
             has_news = true;
         } else if state.is_peer_subscribed {
             let statuses = self.shared.statuses.lock();

@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
+    hash::{Hash, Hasher},
     ops::Range,
     sync::Arc,
     time::Duration,
@@ -229,6 +230,18 @@ impl StatusStore {
         let statuses = self.collect_statuses(selected, uptime);
         self.degraded_relays = Some(degraded_relays);
         statuses
+    }
+
+    /// Hashes the connector's process, and which relays have it or have lost it.
+    pub fn hash_presence(&self, connector: &Name, hasher: &mut impl Hasher) {
+        if let Some(StatusBody::Connector(body)) = self.get(connector.as_str()).map(|status| &status.body) {
+            body.process.hash(hasher);
+        }
+        for relay in self.attachments.get(connector).into_iter().flatten() {
+            let Some(StatusBody::Relay(body)) = self.get(relay.as_str()).map(|status| &status.body) else { continue };
+            let is_closed = body.lost_connectors.get(connector).map(|loss| loss.is_closed);
+            (relay, body.connector_rtts.contains_key(connector), is_closed).hash(hasher);
+        }
     }
 
     /// Returns the relays that still list a connector which has just closed a link and has signed nothing since. One that

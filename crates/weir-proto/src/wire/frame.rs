@@ -214,9 +214,9 @@ pub struct Gossip {
     /// The sender has caught up with the controller or with its peers since it started.
     pub is_synchronized: bool,
     pub is_draining: bool,
-    /// From a relay: push every new status to me.
+    /// From a relay: push every new status to me. From a client: notify me when the answer to this query has changed.
     pub is_subscribed: bool,
-    /// From a client: reply with the statuses needed to reach these sites.
+    /// From a client: reply with the statuses needed to reach these sites. To a client: the sites to which it has subscribed.
     pub query_sites: Vec<Name>,
     pub update: Option<Update>,
     /// Each with its age in milliseconds.
@@ -235,6 +235,8 @@ pub struct Gossip {
     pub update_window: u32,
     /// From a relay.
     pub relay_shortage: Option<RelayShortage>,
+    /// To a client: a site to which it has subscribed has changed. This is no answer, and no other field is set.
+    pub is_notification: bool,
 }
 
 /// The sender has seen the number of working relays fall below that of a path.

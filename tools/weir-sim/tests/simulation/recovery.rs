@@ -366,3 +366,44 @@ fn a_client_waits_for_its_first_dial_after_all_relays_have_restarted() -> TestRe
     }
     Ok(())
 }
+
+#[test]
+fn parked_sessions_build_and_query_nothing_until_their_site_returns() -> TestResult {
+    for (seed, layout) in get_seeds(4).zip([THREE_REGIONS, EIGHT_REGIONS].into_iter().cycle()) {
+        let (topology, regions) = layout.create_topology(10);
+        let (clients, connector) = (topology.select_hosts(Role::Client), topology.select_hosts(Role::Connector)[0]);
+        let (mut simulation, _) = start_simulation(topology, seed)?;
+        (simulation.expectation, simulation.steps_per_conservation_check) = (Expectation::Safety, 10_000);
+        for (index, &client) in clients.iter().flat_map(|client| [client; 3]).enumerate() {
+            let plan = StreamPlan::keystrokes(client, 0, seconds(if index % 3 == 0 { 1 } else { 1000 }), 1000);
+            simulation.add_stream(StreamPlan { isolation_key: index as u64, ..plan });
+        }
+        simulation.run_for(seconds(10))?;
+        let count_handshakes = |simulation: &Simulation| -> u64 {
+            let workers = regions.iter().flatten().flat_map(|&relay| simulation.get_relay_workers(relay));
+            workers.map(|worker| worker.collect_statistics().created_circuit_count).sum()
+        };
+        let first_count = count_handshakes(&simulation);
+        simulation.inject_fault(Fault::Cut(connector, Direction::Both))?;
+        simulation.run_for(seconds(10))?;
+        let parked_count = count_handshakes(&simulation);
+        simulation.run_for(seconds(90) + millis(seed * 379 % 3000))?;
+        let hop_counts = (parked_count - first_count, count_handshakes(&simulation) - parked_count);
+        let get_answer_age =
+            |&it: &HostId| simulation.get_client(it).unwrap().create_snapshot(simulation.now()).directory_age;
+        let answer_age = clients.iter().map(get_answer_age).min().unwrap();
+        simulation.inject_fault(Fault::Recover(connector))?;
+        let recovered_at = simulation.now();
+        let is_interrupted = |simulation: &Simulation| {
+            let mut ends = simulation.streams().iter().flat_map(|stream| stream.ends());
+            ends.any(|end| count_reports(end, ReportKind::Resumed) < count_reports(end, ReportKind::Interrupted))
+        };
+        while is_interrupted(&simulation) && simulation.now() - recovered_at < MAX_DELAY {
+            simulation.run_for(millis(10))?;
+        }
+        let delay = simulation.now() - recovered_at;
+        println!("seed {seed}: {hop_counts:?} hops, no query for {answer_age:.1?}, resumed in {delay:.2?}");
+        assert!(hop_counts.1 == 0 && answer_age > seconds(90) && delay < seconds(5), "seed {seed}");
+    }
+    Ok(())
+}

@@ -143,7 +143,8 @@ impl Client {
             + self.jitter.margin()
             + self.attempts.get_delay(now);
         let late_at = start_times.into_iter().nth_back(is_paired.into()).map_or(Instant::ZERO, |time| time + timeout);
-        let may_defer = has_good_link && self.sessions.keys().all(|key| now < self.get_urgent_time(now, key));
+        let is_usable = |key| now < self.get_urgent_time(now, key);
+        let may_defer = has_good_link && (self.entries.restart.is_running(now) || self.sessions.keys().all(is_usable));
         // Refusals without a round trip, as from a stopped proxy, would otherwise empty the budget at once.
         let late_at = late_at.max(if is_paired { Instant::ZERO } else { self.entries.dialed_at + MIN_DIAL_TIME / 3 });
         // A dial to a relay that has just restarted waits in a queue, to which each further one would add.
@@ -302,6 +303,10 @@ impl Client {
             self.attempts.record_delay(now, now - (link.created_at() + 4 * rtt + self.jitter.margin()), &mut self.rng);
         }
         self.entries.find_mut(id).into_iter().for_each(|entry| entry.unused_since = Some(now));
+        // Other clients still wait for their first link.
+        if self.entries.restart.is_running(now) {
+            self.defer_replacement(now + MIN_DIAL_TIME);
+        }
     }
 
     pub(in crate::client) fn handle_welcome(&mut self, now: Instant, id: LinkId) {

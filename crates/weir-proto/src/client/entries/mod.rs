@@ -116,6 +116,10 @@ impl Entries {
         self.select_relays().any(|relay| relay == name)
     }
 
+    pub fn invalidate_link(&mut self, link: LinkId) {
+        self.find_mut(link).into_iter().for_each(|entry| entry.answered_sites.clear());
+    }
+
     pub fn is_retiring(&self, link: LinkId) -> bool {
         self.find(link).is_none_or(|entry| entry.state == EntryState::Retiring)
     }
@@ -287,8 +291,8 @@ impl Client {
             let subflows =
                 session.preferred().into_iter().chain(session.subflows.iter().filter(|it| !it.is_released()));
             let builds = self.sessions[key].builds.iter().copied().filter(|_| session.outage().is_some());
-            for circuit in subflows.map(|it| it.circuit).chain(builds) {
-                let link = self.circuits[circuit].link;
+            let links = subflows.map(|it| it.circuit).chain(builds).map(|circuit| self.circuits[circuit].link);
+            for link in links.chain(self.sessions[key].watch.subscribed_links.first().copied()) {
                 active_links.extend(Some(link).filter(|link| !active_links.contains(link)));
             }
         }

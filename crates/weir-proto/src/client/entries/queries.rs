@@ -60,6 +60,9 @@ impl Entries {
 impl Client {
     pub(in crate::client) fn send_queries(&mut self, now: Instant) {
         let update_link = self.select_update_link(now);
+        let is_interrupted = |site| {
+            self.sessions.iter().any(|(key, it)| it.route.site == site && self.engine.sessions[key].outage().is_some())
+        };
         for entry in self.entries.list.iter_mut().filter(|entry| entry.sent_query.is_none()) {
             if self.links.get(entry.link).is_some_and(Link::is_connected)
                 && let Some(mut sites) = entry.next_query.take()
@@ -69,9 +72,10 @@ impl Client {
                 entry.sent_query = Some((query_sites.clone(), now));
                 let directory_version = self.directory.version();
                 let update_window = if update_link == Some(entry.link) { MIN_UPDATE_WINDOW } else { 0 };
+                let is_subscribed = query_sites.iter().cloned().any(is_interrupted);
                 self.links.send_gossip(
                     entry.link,
-                    &Gossip { directory_version, query_sites, update_window, ..Gossip::default() },
+                    &Gossip { directory_version, query_sites, update_window, is_subscribed, ..Gossip::default() },
                 );
             }
         }
@@ -124,6 +128,9 @@ impl Client {
     }
 
     pub(in crate::client) fn handle_gossip(&mut self, now: Instant, id: LinkId, mut gossip: Gossip) {
+        if gossip.is_notification {
+            return self.handle_notification(now, id);
+        }
         let has_update = gossip.update.take().map(|update| self.apply_update(update)).is_some();
         let is_behind = !has_update && gossip.directory_version > self.directory.version();
         self.lookups.record_version(id, is_behind.then_some(gossip.directory_version));
@@ -140,20 +147,16 @@ impl Client {
         self.jitter.set_link_jitter(HealthView::new(&self.directory, &self.statuses).estimate_common_jitter());
         self.update_margin(now);
         let sites = self.entries.find(id).and_then(|entry| Some(entry.sent_query.as_ref()?.0.clone()));
-        self.record_observations(
-            now,
-            id,
-            &sites.unwrap_or_default(),
-            gossip.relay_shortage,
-            &gossip.unreachable_relays,
-        );
+        if let Some(entry) = self.entries.find(id) {
+            self.health.record_list(now, &entry.name, gossip.unreachable_relays.clone());
+        }
+        self.record_observations(now, id, &sites.unwrap_or_default(), &gossip);
         (self.groups, self.relay_clock) = (gossip.groups, Some((gossip.unix_time, now)));
         self.entries.last_rtt = self.links.get(id).and_then(Link::min_rtt).unwrap_or(self.entries.last_rtt);
         let Some(entry) = self.entries.find_mut(id) else { return };
         if gossip.is_draining {
             entry.state = EntryState::Retiring;
         }
-        self.health.record_list(now, &entry.name, gossip.unreachable_relays);
         if let Some((sites, sent_at)) = entry.sent_query.take() {
             entry.answered_sites.extend(sites.into_iter().map(|site| (site, now)));
             let relay = entry.name.clone();
