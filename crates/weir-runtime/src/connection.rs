@@ -263,6 +263,10 @@ impl ConnectionIo {
         }
     }
 
+    pub fn limit_retransmission_timeout(&self, limit: Option<std::time::Duration>) {
+        platform::limit_retransmission_timeout(&self.socket, limit);
+    }
+
     /// Returns the segments that were sent and lost since the last call.
     pub fn take_segment_counts(&mut self) -> (u32, i32) {
         let counts = platform::get_segment_counts(&self.socket).unwrap_or(self.segment_counts);

@@ -545,6 +545,13 @@ impl LinkDriver {
                 }
                 Action::Dial(link, connection, dial) => self.start_dial((link, connection), *dial),
                 Action::Disconnect(link, connection) => drop(self.remove_slot((link, connection))),
+                Action::LimitRetransmissionTimeout(link, limit) => {
+                    for slot in self.links.get(&link).into_iter().flatten() {
+                        if let Some(Slot::Open(io, _)) = slot {
+                            io.limit_retransmission_timeout(limit);
+                        }
+                    }
+                }
                 Action::Close(link, farewell) => {
                     self.check_stalled_link(node);
                     self.close_link(link, farewell);

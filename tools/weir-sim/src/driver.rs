@@ -132,6 +132,11 @@ impl Simulation {
                     .into_iter()
                     .for_each(|it| self.close_socket(it));
             }
+            Action::LimitRetransmissionTimeout(link, limit) => {
+                let connections = (link, Connection::Interactive)..=(link, Connection::Bulk(u8::MAX));
+                let sockets = self.workers[worker].sockets.range(connections);
+                sockets.for_each(|(_, &socket)| self.network.limit_retransmission_timeout(socket, limit));
+            }
             Action::Close(link, record) => {
                 let connections = (link, Connection::Interactive)..=(link, Connection::Bulk(u8::MAX));
                 let sockets: Vec<_> = self.workers[worker].sockets.extract_if(connections, |_, _| true).collect();

@@ -223,7 +223,8 @@ impl CommandRun {
         let options = ClientOptions {
             state_directory: state_directory.clone(),
             dialer: dialer.clone(),
-            config: client_config.clone(),
+            // This process serves one command.
+            config: ClientConfig { prebuilt_circuits: false, ..client_config.clone() },
         };
         let client =
             Client::start(options).await.map_err(|error| ControlError::Failed(Diagnosis::from_start_error(&error)))?;

@@ -171,11 +171,16 @@ impl Client {
             return;
         }
         let session = &mut self.sessions[key];
-        self.is_record_changed |= session.token.is_none();
+        let is_first = session.token.is_none();
+        self.is_record_changed |= is_first;
         if *session.token.get_or_insert(token) != token {
             // Bytes that the connector may have delivered before it forgot the session are never sent again.
             ended.into_iter().for_each(|ended| self.restart_lost_opens(now, key, ended));
             return self.abandon_session(now, key, Reason::StreamUnknown);
+        }
+        // The circuit that ends a predecessor's sessions also leads to a site that was used recently.
+        if session.predecessor.is_some() {
+            (session.is_accepting, session.is_prebuilt) = (true, true);
         }
         (session.predecessor, self.engine.sessions[key].lease) = (None, lease.limit_to(self.config.roaming_timeout));
         session.watch.process = Some((process, now));
@@ -212,6 +217,9 @@ impl Client {
         }
         self.record_endorsement(now, key, endorsement.as_deref());
         self.release_opens(now, key);
+        if is_first && !self.engine.sessions[key].streams.is_empty() {
+            self.prebuild_sessions(now, self.estimate_access_rtt(self.circuits[circuit].link));
+        }
         self.maintain_session(now, key);
     }
 

@@ -115,6 +115,7 @@ impl Client {
     /// Finds out which entry links still work, and drops the builds that would wait for the failed relay.
     fn prepare_recovery(&mut self, now: Instant, key: SessionKey) {
         self.defer_review(now, key);
+        self.review_quiet_session(now, key);
         if self.engine.sessions[key].outage().is_none() {
             return;
         }

@@ -14,6 +14,7 @@ mod moves;
 mod observations;
 mod opens;
 mod planning;
+mod prebuilds;
 mod predecessors;
 mod refusals;
 mod requests;
@@ -42,6 +43,7 @@ use self::{
     jitter::JitterEstimator,
     lookups::Lookups,
     observations::RelayReports,
+    prebuilds::SiteHistory,
     requests::{Request, Route},
     samples::SampleReply,
     sessions::SessionState,
@@ -74,6 +76,8 @@ pub struct ClientConfig {
     pub idle_circuit_timeout: Duration,
     /// Keep further circuits ready for each session, for hedges, copies and moves.
     pub standby_circuits: bool,
+    /// On a long access link, keep a circuit ready to the sites that are likely to be used next.
+    pub prebuilt_circuits: bool,
     pub tuning: Tuning,
 }
 
@@ -84,6 +88,7 @@ impl Default for ClientConfig {
             roaming_timeout: None,
             idle_circuit_timeout: Duration::from_secs(15 * 60),
             standby_circuits: true,
+            prebuilt_circuits: true,
             tuning: Tuning::default(),
         }
     }
@@ -118,6 +123,7 @@ pub struct Client {
     requests: SecondaryMap<StreamKey, Request>,
     /// Streams without a session, whose refusal a relay's newer directory may prevent.
     unresolved_streams: Vec<StreamKey>,
+    site_history: SiteHistory,
     lookups: Lookups,
     endorsements: Endorsements,
     relay_reports: RelayReports,
@@ -182,6 +188,7 @@ impl Client {
             routes: BTreeMap::new(),
             requests: SecondaryMap::new(),
             unresolved_streams: Vec::new(),
+            site_history: SiteHistory::default(),
             lookups: Lookups::default(),
             endorsements: Endorsements::default(),
             relay_reports: RelayReports::default(),
@@ -287,6 +294,9 @@ impl Client {
         let mut run = self.engine.start_run(&mut self.links, key, lane, cells)?;
         while let Some(body) = self.engine.read_body(key, &mut run)? {
             self.handle_body(now, key, lane, body.layer_index, &body.bytes)?;
+        }
+        if let Some(state) = self.circuits.get(key) {
+            self.review_quiet_session(now, state.session);
         }
         Ok(())
     }

@@ -168,9 +168,7 @@ impl Client {
             return self.skip_busy_connector(now, key, connector);
         }
         self.requests[key].precedes_outage = !self.attach_stream(now, key, session);
-        if let Some(subflow) = self.engine.sessions[session].preferred() {
-            self.watch_link(now, self.circuits[subflow.circuit].link);
-        }
+        self.watch_session(now, session);
         if self.sessions[session].token.is_none() && self.sessions[session].open_backoff.has_busy_build {
             self.wake_session(session, now);
         }
@@ -223,7 +221,12 @@ impl Client {
             (is_unsuitable, session.outage().is_some() || session.subflows.is_empty())
         });
         let key = best.or_else(|| self.create_session(now, route, excluded_connectors)).ok_or(Reason::BufferLimit)?;
-        self.sessions[key].last_used_at = now;
+        let state = &mut self.sessions[key];
+        state.last_used_at = now;
+        self.site_history.record_use(&state.route.site);
+        if std::mem::take(&mut state.is_prebuilt) {
+            self.wake_session(key, now);
+        }
         Ok(key)
     }
 

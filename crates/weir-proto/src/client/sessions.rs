@@ -6,8 +6,8 @@ use rand::RngExt;
 use weir_directory::{Name, path::Path};
 
 use super::{
-    Client, Route, moves::MovePolicy, observations::ConnectorWatch, requests::OpenBackoff, retries::BuildRetries,
-    reviews::ReviewSchedule,
+    Client, Route, moves::MovePolicy, observations::ConnectorWatch, prebuilds::MIN_PREBUILD_RTT, requests::OpenBackoff,
+    retries::BuildRetries, reviews::ReviewSchedule,
 };
 use crate::{
     Instant,
@@ -22,6 +22,10 @@ pub(super) struct SessionState {
     pub token: Option<u64>,
     /// New streams may join.
     pub is_accepting: bool,
+    /// No stream has used the session yet. It has no standby, and ends with its circuit.
+    pub is_prebuilt: bool,
+    /// As of the last tick. Its link then has fewer heartbeats.
+    pub is_quiet: bool,
     /// Circuits that are not subflows yet.
     pub builds: Vec<CircuitKey>,
     pub next_subflow_id: u32,
@@ -57,6 +61,8 @@ impl Client {
             excluded_connectors,
             token: None,
             is_accepting: true,
+            is_prebuilt: false,
+            is_quiet: false,
             builds: Vec::new(),
             next_subflow_id: 0,
             retries: BuildRetries::default(),
@@ -77,6 +83,21 @@ impl Client {
             self.request_tick();
         }
         Some(key)
+    }
+
+    /// A stream has waited for the first circuit of a session.
+    pub(super) fn prebuild_sessions(&mut self, now: Instant, rtt: Duration) {
+        if !self.config.prebuilt_circuits || rtt < MIN_PREBUILD_RTT || self.attempts.is_congested(now) {
+            return;
+        }
+        for site in self.site_history.list_likely_sites(&self.directory, &self.groups) {
+            let route = Route { site, isolation_key: 0 };
+            if self.routes.keys().all(|other| other.site != route.site)
+                && let Some(key) = self.create_session(now, route, Vec::new())
+            {
+                self.sessions[key].is_prebuilt = true;
+            }
+        }
     }
 
     /// Resets the session's streams and destroys its circuits.
@@ -182,7 +203,8 @@ impl Client {
         // A session that is not working keeps trying only while something waits for it.
         let is_reusable = !session.subflows.is_empty() && state.is_accepting;
         let idle_at = state.last_used_at + if is_reusable { self.config.idle_circuit_timeout } else { RESUME_TIMEOUT };
-        if now > idle_at || (session.is_closed() && !is_awaited) {
+        let has_failed = session.outage().is_some() || state.retries.backoff.failure_count() > 0;
+        if now > idle_at || (state.is_prebuilt && has_failed) || (session.is_closed() && !is_awaited) {
             self.remove_session(now, key, Reason::Timeout);
             return Instant::NEVER;
         }

@@ -20,7 +20,7 @@ const MIN_RTT_WINDOW: Duration = Duration::from_secs(60);
 /// How much longer than the RTT a reply may take before it is late.
 const REPLY_MARGIN: Duration = Duration::from_millis(300);
 /// A longer heartbeat interval means that no stream depends on the link.
-const MAX_ACTIVE_INTERVAL: Duration = Duration::from_millis(1500);
+const MAX_ACTIVE_INTERVAL: Duration = Duration::from_secs(3);
 /// A heartbeat that is later than this means that this process was suspended.
 const MAX_HEARTBEAT_DELAY: Duration = Duration::from_secs(1);
 /// Assumed until the first pong.
@@ -54,6 +54,13 @@ impl<T: Copy> Link<T> {
     /// When the last ping that the peer has answered was sent.
     pub fn get_answered_ping_time(&self) -> Option<Instant> {
         self.liveness.smoothed_rtt.map(|_| self.liveness.answered_ping_at)
+    }
+
+    /// Returns the heartbeat interval with which this end finds a silence within `detection_time`.
+    pub fn find_heartbeat_interval(&self, detection_time: Duration) -> Duration {
+        // Each change costs a ping, so small changes of the RTT must not cause one.
+        let spare_time = detection_time.saturating_sub(self.liveness.get_timeout());
+        SERVER_HEARTBEAT * spare_time.div_duration_f64(SERVER_HEARTBEAT) as u32
     }
 
     /// How long a ping has been unanswered.
@@ -155,6 +162,13 @@ impl Liveness {
             .clamp(MIN_TIMEOUT, MAX_TIMEOUT)
     }
 
+    /// How often TCP retransmits on a silent link. Its own timeout would double until it is as long as the outage so far,
+    /// and a new link and its circuits take seven round trips. See `journal/outage-recovery.md`.
+    pub fn get_probe_interval(&self) -> Duration {
+        // Linux accepts no limit below 1 s.
+        (self.rtt() + REPLY_MARGIN).max(2 * SERVER_HEARTBEAT)
+    }
+
     /// Since when a ping has been unanswered with no other byte arriving.
     fn get_quiet_start(&self) -> Option<Instant> {
         Some(self.unanswered_ping?.queued_at.max(self.last_received_at))
@@ -177,7 +191,7 @@ impl Liveness {
 
     /// How long after a failure either side declares the link silent, at most.
     pub fn estimate_detection_delay(&self) -> Duration {
-        self.heartbeat_interval.min(MAX_ACTIVE_INTERVAL) + self.get_timeout()
+        self.heartbeat_interval.min(MAX_ACTIVE_INTERVAL / 2) + self.get_timeout()
     }
 
     /// A timeout that is handled over `max_lateness` late has met a stall of this process, and the pong may be in the

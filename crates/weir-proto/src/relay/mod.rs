@@ -14,6 +14,7 @@ mod shared;
 mod shedding;
 mod statistics;
 mod statuses;
+mod subscriptions;
 mod sweeps;
 mod updates;
 mod witness;
@@ -118,6 +119,7 @@ pub struct Relay {
     unreported_silent_links: Vec<LinkId>,
     /// Client links whose answer waits for memory.
     unanswered_links: VecDeque<LinkId>,
+    subscriptions: subscriptions::SiteSubscriptions,
     /// Boxed so that the table stays small after a peak.
     circuits: SlotMap<CircuitKey, Box<Circuit>>,
     circuit_counts: foldhash::HashMap<AccountId, usize>,
@@ -153,6 +155,7 @@ impl Relay {
             infrastructure_links: Vec::new(),
             unreported_silent_links: Vec::new(),
             unanswered_links: VecDeque::new(),
+            subscriptions: Default::default(),
             circuits: SlotMap::with_key(),
             circuit_counts: Default::default(),
             forwarder: Forwarder::default(),

@@ -27,7 +27,8 @@ pub(super) struct SiteSubscriptions {
 impl Relay {
     /// Hashes everything that the reset rule and a build to `site` depend on.
     fn compute_site_digest(&self, directory: &Directory, site: &Name, unreachable_relays: &[Name]) -> u64 {
-        let (mut hasher, shortage) = (DefaultHasher::new(), self.shared.shortage.lock().as_ref().map(Shortage::get_version));
+        let (mut hasher, shortage) =
+            (DefaultHasher::new(), self.shared.shortage.lock().as_ref().map(Shortage::get_version));
         (directory.version(), self.is_draining, shortage, unreachable_relays).hash(&mut hasher);
         let statuses = self.shared.statuses.lock();
         directory.mesh().get_connectors(site).iter().for_each(|it| statuses.hash_presence(it, &mut hasher));
@@ -39,7 +40,8 @@ impl Relay {
     pub(super) fn subscribe_client(&mut self, id: LinkId, sites: &[Name]) -> Vec<Name> {
         let Some(directory) = self.directory.clone() else { return Vec::new() };
         let unreachable_relays = self.list_unreachable_relays(&directory);
-        let sites: Vec<_> = sites.iter().filter(|it| !directory.mesh().get_connectors(it).is_empty()).cloned().collect();
+        let sites: Vec<_> =
+            sites.iter().filter(|it| !directory.mesh().get_connectors(it).is_empty()).cloned().collect();
         for site in &sites {
             let digest = self.compute_site_digest(&directory, site, &unreachable_relays);
             let (last_digest, links) = self.subscriptions.sites.entry(site.clone()).or_default();
@@ -73,7 +75,9 @@ impl Relay {
         let (Some(link), Some(state)) = (self.links.get(id), self.link_states.get(id)) else { return true };
         let mut gossip = OutgoingGossip::new(&Gossip { is_notification: true, ..Gossip::default() }, None);
         let budget = self.shared.budget();
-        let is_ready = !link.is_sending_gossip() && !state.gossip.has_query() && gossip.try_reserve(budget, get_gossip_headroom(budget, Scope::Public, 0));
+        let is_ready = !link.is_sending_gossip()
+            && !state.gossip.has_query()
+            && gossip.try_reserve(budget, get_gossip_headroom(budget, Scope::Public, 0));
         if is_ready {
             self.links.send_encoded_gossip(id, gossip);
         }

@@ -22,6 +22,7 @@ pub struct ClientSettings {
     #[serde(deserialize_with = "parse_duration::<1000, _>")]
     idle_circuit_timeout: Duration,
     standby_circuits: bool,
+    prebuilt_circuits: bool,
     pacing: bool,
     bulk_connection: bool,
     /// Whether the client uses the TUN device when its helper is installed.
@@ -38,6 +39,7 @@ impl Default for ClientSettings {
             roaming_timeout: config.roaming_timeout,
             idle_circuit_timeout: config.idle_circuit_timeout,
             standby_circuits: config.standby_circuits,
+            prebuilt_circuits: config.prebuilt_circuits,
             pacing: config.tuning.pacing,
             bulk_connection: config.tuning.bulk_connection,
             tun: true,
@@ -66,6 +68,7 @@ impl ClientSettings {
             roaming_timeout: self.roaming_timeout,
             idle_circuit_timeout: self.idle_circuit_timeout,
             standby_circuits: self.standby_circuits,
+            prebuilt_circuits: self.prebuilt_circuits,
             tuning: Tuning { pacing: self.pacing, bulk_connection: self.bulk_connection },
         }
     }

@@ -179,6 +179,10 @@ impl Network {
         SocketId(self.pipes.len() - 2)
     }
 
+    pub fn limit_retransmission_timeout(&mut self, socket: SocketId, limit: Option<Duration>) {
+        self.pipes[socket.0].sender.max_timeout = limit;
+    }
+
     pub fn get_host(&self, socket: SocketId) -> HostId {
         self.pipes[socket.0].source
     }

@@ -78,6 +78,9 @@ pub(super) struct Sender {
     timer_started_at: Instant,
     has_sent_probe: bool,
     backoff_exponent: u32,
+    /// `TCP_RTO_MAX_MS`, and its value at the last timeout. It does not shorten a running timer.
+    pub max_timeout: Option<Duration>,
+    applied_max_timeout: Duration,
 }
 
 impl Sender {
@@ -102,6 +105,8 @@ impl Sender {
             timer_started_at: Instant::ZERO,
             has_sent_probe: false,
             backoff_exponent: 0,
+            max_timeout: None,
+            applied_max_timeout: Duration::MAX,
         }
     }
 
@@ -189,6 +194,7 @@ impl Sender {
             }
         }
         (self.timer_started_at, self.has_sent_probe, self.backoff_exponent) = (now, false, 0);
+        self.applied_max_timeout = Duration::MAX;
     }
 
     fn reduce_window(&mut self, now: Instant) {
@@ -229,7 +235,7 @@ impl Sender {
         if !self.has_undetected_loss() {
             return Instant::NEVER;
         }
-        let timeout = self.get_timeout() * (1 << self.backoff_exponent);
+        let timeout = (self.get_timeout() * (1 << self.backoff_exponent)).min(self.applied_max_timeout);
         // The acknowledgement of a lone packet may be delayed.
         let margin = if self.in_flight_count == 1 { MIN_TIMEOUT } else { Duration::from_millis(2) };
         let deadline = self.timer_started_at + if self.has_sent_probe { timeout } else { 2 * self.rtt + margin };
@@ -238,7 +244,7 @@ impl Sender {
 
     /// Returns the tail-loss probe. After a retransmission timeout, `take_packet` has the retransmissions.
     pub fn handle_deadline(&mut self, now: Instant) -> Option<Packet> {
-        self.timer_started_at = now;
+        (self.timer_started_at, self.applied_max_timeout) = (now, self.max_timeout.unwrap_or(Duration::MAX));
         if !std::mem::replace(&mut self.has_sent_probe, true) {
             let range = self.in_flight.back()?.packet.range.clone();
             return Some(self.record_transmission(now, range));

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use weir_sim::{AccessLink, Direction, Fault, HostId, Simulation, StreamHandle, StreamPlan, Topology};
+use weir_sim::{AccessLink, Direction, Failure, Fault, HostId, Simulation, StreamHandle, StreamPlan, Topology};
 
 use crate::support::*;
 
@@ -82,5 +82,38 @@ fn third_entry_returns_to_the_second_nearest_region() -> TestResult {
     let counts: Vec<usize> =
         relays.chunks(RELAYS_PER_REGION).map(|it| it.iter().map(client_link_count).sum()).collect();
     assert_eq!(counts, [2, 1, 0, 0]);
+    Ok(())
+}
+
+/// Returns the round trips from the start of a stream to `site` until its first echo.
+fn count_round_trips(simulation: &mut Simulation, client: HostId, site: usize, rtt: Duration) -> Result<f64, Failure> {
+    let (started_at, handle) =
+        (simulation.now(), simulation.add_stream(StreamPlan::keystrokes(client, site, seconds(1), 1)));
+    while simulation.get_stream(handle).client.as_ref().is_none_or(|end| end.read_bytes == 0) {
+        assert!(simulation.now() - started_at < seconds(30), "site {site} has not answered");
+        simulation.run_for(millis(5))?;
+    }
+    Ok((simulation.now() - started_at).div_duration_f64(rtt))
+}
+
+#[test]
+fn only_a_client_on_a_long_link_builds_ahead_and_only_to_four_sites() -> TestResult {
+    for (rtt, expected_count) in [(millis(700), 3), (millis(250), 3), (millis(80), 0)] {
+        let mut topology = Topology::default();
+        (0..6).for_each(|_| _ = topology.add_relay(0));
+        (0..6).for_each(|site| _ = topology.add_connector(0, site));
+        topology.add_client(0, AccessLink::new(2_000_000, rtt));
+        let (mut simulation, client) = start_simulation(topology, 1)?;
+        count_round_trips(&mut simulation, client, 5, rtt)?;
+        simulation.run_for(seconds(20))?;
+        let sessions = simulation.get_client(client).unwrap().create_snapshot(simulation.now()).sessions;
+        let prebuilt_count = sessions.iter().filter(|it| it.active_path.is_some() && it.standby_path.is_none()).count();
+        assert_eq!((prebuilt_count, sessions.len()), (expected_count, expected_count + 1), "{rtt:?}");
+        let round_trip_count = count_round_trips(&mut simulation, client, 1, rtt)?;
+        assert_eq!(round_trip_count < 3.3, expected_count > 0, "{rtt:?}: {round_trip_count:.2} round trips");
+        simulation.run_for(seconds(20))?;
+        let sessions = simulation.get_client(client).unwrap().create_snapshot(simulation.now()).sessions;
+        assert_eq!(sessions.iter().filter(|it| it.standby_path.is_some()).count(), 2, "{rtt:?}");
+    }
     Ok(())
 }

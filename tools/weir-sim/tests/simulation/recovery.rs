@@ -181,6 +181,13 @@ fn a_client_on_a_ship_returns_after_an_outage() -> TestResult {
 }
 
 #[test]
+fn a_client_on_a_ship_keeps_its_circuits_through_an_outage() -> TestResult {
+    assert_recovery(SHIP, seconds(3), |trial| {
+        trial.run_outage(Fault::Cut(trial.client, Direction::Both), seconds([10, 25, 45][trial.seed as usize % 3]))
+    })
+}
+
+#[test]
 fn a_client_leaves_an_address_that_has_changed() -> TestResult {
     assert_recovery(THREE_REGIONS, seconds(4), |trial| {
         trial.simulation.inject_fault(Fault::ChangeAddress(trial.client))
@@ -406,4 +413,87 @@ fn parked_sessions_build_and_query_nothing_until_their_site_returns() -> TestRes
         assert!(hop_counts.1 == 0 && answer_age > seconds(90) && delay < seconds(5), "seed {seed}");
     }
     Ok(())
+}
+
+/// Asserts that both ends of a long idle stream report `inject_faults` within 5 s, and resume if it returns true.
+fn assert_idle_report(
+    layouts: &[Layout],
+    inject_faults: impl Fn(&mut Trial, HostId) -> Result<bool, Failure>,
+) -> TestResult {
+    for &layout in layouts {
+        let (mut max_delays, mut byte_counts) = ([Duration::ZERO; 2], Vec::new());
+        for seed in get_seeds(3) {
+            let (topology, regions) = layout.create_topology(1);
+            let (mut simulation, client) = start_simulation(topology, seed)?;
+            (simulation.expectation, simulation.steps_per_conservation_check) = (Expectation::Safety, 10_000);
+            let handle = simulation.add_stream(StreamPlan::keystrokes(client, 0, seconds(3600), 2));
+            simulation.run_for(seconds(45))?;
+            let count_bytes = |it: &Simulation| it.get_byte_counts(client).0 + it.get_byte_counts(client).1;
+            let first_byte_count = count_bytes(&simulation);
+            simulation.run_for(seconds(25))?;
+            byte_counts.push(count_bytes(&simulation) - first_byte_count);
+            simulation.run_for(millis(seed * 3779 % 25_000))?;
+            let entry = simulation.get_path(handle).unwrap()[0];
+            let mut trial = Trial { simulation, client, regions, seed };
+            let has_path = inject_faults(&mut trial, entry)?;
+            let (failed_at, mut simulation) = (trial.simulation.now(), trial.simulation);
+            simulation.run_for(seconds(6))?;
+            let kinds = [ReportKind::Interrupted, ReportKind::Resumed].into_iter().take(1 + usize::from(has_path));
+            for (kind, max_delay) in kinds.zip(&mut max_delays) {
+                for end in simulation.get_stream(handle).ends() {
+                    let time = end.select_reports(kind).map(|(time, _)| *time).find(|&time| time >= failed_at);
+                    let delay = time.map_or(MAX_DELAY, |time| time - failed_at);
+                    assert!(delay <= seconds(5), "{layout:?}, seed {seed}: {kind:?} at {:?} after {delay:?}", end.host);
+                    *max_delay = delay.max(*max_delay);
+                }
+            }
+        }
+        byte_counts.sort_unstable();
+        let byte_count = byte_counts[byte_counts.len() / 2];
+        println!("{layout:?}: {byte_count} bytes in 25 s, reported and resumed within {max_delays:.2?}");
+        // Heartbeats at 1 s would take 5,500 bytes.
+        assert!(byte_count < if layout.region_count > 1 { 2500 } else { 4500 }, "{layout:?}: {byte_counts:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_quiet_stream_is_reported_when_its_entry_hangs() -> TestResult {
+    assert_idle_report(&[SHIP, THREE_REGIONS], |trial, entry| trial.fail_relays(&[entry], Fault::Pause).map(|()| true))
+}
+
+#[test]
+fn a_quiet_stream_is_reported_when_its_region_hangs() -> TestResult {
+    assert_idle_report(&[SHIP, THREE_REGIONS, EIGHT_REGIONS], |trial, _| {
+        trial.fail_region(0, Fault::Pause).map(|()| trial.regions.len() > 1)
+    })
+}
+
+#[test]
+fn a_quiet_stream_is_reported_when_its_region_hangs_with_its_site() -> TestResult {
+    assert_idle_report(&[Layout { site_region: 0, ..THREE_REGIONS }], |trial, _| {
+        trial.fail_region(0, Fault::Pause)?;
+        trial.fail_relays(&trial.simulation.topology().select_hosts(Role::Connector), |it| {
+            Fault::Cut(it, Direction::Both)
+        })?;
+        Ok(false)
+    })
+}
+
+#[test]
+fn a_quiet_stream_is_reported_when_its_region_hangs_after_the_entry_of_its_last_standby() -> TestResult {
+    assert_idle_report(&[THREE_REGIONS], |trial, _| {
+        let far_entries: Vec<_> =
+            trial.list_entries().into_iter().filter(|it| !trial.regions[0].contains(it)).collect();
+        trial.fail_relays(&far_entries, Fault::Pause)?;
+        trial.simulation.run_for(seconds(5))?;
+        trial.fail_region(0, Fault::Pause).map(|()| true)
+    })
+}
+
+#[test]
+fn an_idle_stream_in_one_region_is_reported_when_its_client_is_cut_off() -> TestResult {
+    assert_idle_report(&[Layout { access_rtt_ms: 80, ..SHIP }, SHIP], |trial, _| {
+        trial.simulation.inject_fault(Fault::Cut(trial.client, Direction::Both)).map(|()| false)
+    })
 }

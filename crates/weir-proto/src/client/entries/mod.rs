@@ -26,13 +26,19 @@ use super::{
 };
 use crate::{
     Instant,
-    endpoint::timeouts::UNKNOWN_RTT,
+    endpoint::{MAX_SUBFLOW_COUNT, SessionKey, timeouts::UNKNOWN_RTT},
     link::{Link, LinkHealth, LinkId},
     time::{Backoff, Timer},
+    wire::Lease,
 };
 
 /// For a link that carries streams.
 const ACTIVE_HEARTBEAT: Duration = Duration::from_secs(1);
+/// In a network of one region, all of a quiet session's relays may fail together. Its link is then found silent within
+/// this time. The relay's own heartbeat takes 0.5 s longer.
+const QUIET_DETECTION_TIME: Duration = Duration::from_millis(4200);
+/// A session is quiet after this long without use. By then an idle heartbeat has checked the links of its standbys.
+const QUIET_DELAY: Duration = Duration::from_secs(28);
 /// Below the idle timeout of nearly every NAT and proxy.
 const IDLE_HEARTBEAT: Duration = Duration::from_secs(25);
 /// A late link is replaced only after this much silence, because cellular links often stall for less.
@@ -283,31 +289,59 @@ impl Client {
         self.select_entry(now, &self.create_model(now, Vec::new(), false, false))
     }
 
-    /// A link is watched closely while it carries the preferred subflow of a session with streams, or during an outage.
+    /// A link is watched while it carries the preferred subflow of a session with streams, or during an outage.
     pub(super) fn update_heartbeats(&mut self, now: Instant) {
-        let mut active_links = Vec::new();
+        let mut intervals: BTreeMap<_, _> = self.entries.list.iter().map(|it| (it.link, IDLE_HEARTBEAT)).collect();
+        let has_several_regions = self.has_several_regions();
         for (key, session) in self.engine.sessions.iter().filter(|(_, session)| !session.streams.is_empty()) {
+            self.sessions[key].is_quiet = self.is_session_quiet(now, key);
+            let state = &self.sessions[key];
             // The loss of a subflow that the session has just left is still a break.
             let subflows =
                 session.preferred().into_iter().chain(session.subflows.iter().filter(|it| !it.is_released()));
-            let builds = self.sessions[key].builds.iter().copied().filter(|_| session.outage().is_some());
+            let builds = state.builds.iter().copied().filter(|_| session.outage().is_some());
             let links = subflows.map(|it| it.circuit).chain(builds).map(|circuit| self.circuits[circuit].link);
-            for link in links.chain(self.sessions[key].watch.subscribed_links.first().copied()) {
-                active_links.extend(Some(link).filter(|link| !active_links.contains(link)));
+            for id in links.chain(state.watch.subscribed_links.first().copied()) {
+                let interval = match self.links.get(id).filter(|_| state.is_quiet) {
+                    None => ACTIVE_HEARTBEAT,
+                    // The connector reports any failure over the subflow that avoids it.
+                    Some(_) if has_several_regions => IDLE_HEARTBEAT,
+                    Some(link) => link.find_heartbeat_interval(QUIET_DETECTION_TIME).max(ACTIVE_HEARTBEAT),
+                };
+                intervals.entry(id).and_modify(|lowest| *lowest = interval.min(*lowest));
             }
         }
-        for id in self.entries.list.iter().map(|entry| entry.link).collect::<Vec<_>>() {
-            if active_links.contains(&id) {
-                self.watch_link(now, id);
-            } else {
-                self.links.set_heartbeat_interval(id, IDLE_HEARTBEAT, true);
-            }
+        intervals.into_iter().for_each(|(id, interval)| self.set_heartbeat(now, id, interval));
+    }
+
+    /// Whether the session is unused, and would resume on a subflow that it has after any relay or region failed.
+    /// See `journal/quiet-links.md`.
+    fn is_session_quiet(&self, now: Instant, key: SessionKey) -> bool {
+        let session = &self.engine.sessions[key];
+        !session.is_in_use(now - QUIET_DELAY)
+            && session.outage().is_none()
+            && session.subflows.iter().all(|it| !it.is_reported() && !self.is_draining(it.circuit))
+            && session.streams.values().all(|&it| self.engine.streams[it].lease.unwrap_or(session.lease) != Lease::MIN)
+            && !self.has_common_point(key, MAX_SUBFLOW_COUNT)
+    }
+
+    /// A session that has stopped being quiet cannot wait for the next periodic tick.
+    pub(super) fn review_quiet_session(&mut self, now: Instant, key: SessionKey) {
+        if self.sessions[key].is_quiet && !self.is_session_quiet(now, key) {
+            self.sessions[key].is_quiet = false;
+            self.watch_session(now, key);
         }
     }
 
-    /// Starts to watch the link closely, because a stream now depends on it.
-    pub(super) fn watch_link(&mut self, now: Instant, id: LinkId) {
-        if self.links.set_heartbeat_interval(id, ACTIVE_HEARTBEAT, true) {
+    /// Starts to watch the link of the session's preferred subflow, because a stream now depends on it.
+    pub(super) fn watch_session(&mut self, now: Instant, key: SessionKey) {
+        if let Some(subflow) = self.engine.sessions[key].preferred() {
+            self.set_heartbeat(now, self.circuits[subflow.circuit].link, ACTIVE_HEARTBEAT);
+        }
+    }
+
+    fn set_heartbeat(&mut self, now: Instant, id: LinkId, interval: Duration) {
+        if self.links.set_heartbeat_interval(id, interval, true) && interval == ACTIVE_HEARTBEAT {
             self.links.check_liveness(now, id);
         }
     }

@@ -18,6 +18,7 @@ use crate::{
     endpoint::{SessionKey, Subflow},
     link::LinkId,
     time::Timer,
+    wire::PATH_RELAY_COUNT,
 };
 
 /// How long a review waits for a link to a better entry relay, beyond the round trips of its dial.
@@ -34,6 +35,9 @@ impl Client {
 
     /// Takes the steps of the review that are due. Returns when to continue.
     pub(super) fn continue_review(&mut self, now: Instant, key: SessionKey) -> Instant {
+        if self.sessions[key].is_prebuilt {
+            return Instant::NEVER;
+        }
         while let state = &self.sessions[key]
             && state.builds.is_empty()
             && state.is_accepting | !self.engine.sessions[key].streams.is_empty()
@@ -90,10 +94,19 @@ impl Client {
         if role == 0 || !self.config.standby_circuits || session.subflows.len() < role {
             return role == 0;
         }
-        let (relays, regions) = find_common_points(&self.directory, &self.list_subflow_paths(key, role));
-        let has_common_point = (!relays.is_empty() && self.directory.enrolled_relays().nth(3).is_some())
-            || (!regions.is_empty() && self.directory.mesh().regions().nth(1).is_some());
-        role == 1 || (!session.streams.is_empty() && (review.needs_third || has_common_point))
+        let has_spare_relay = self.directory.enrolled_relays().nth(PATH_RELAY_COUNT).is_some();
+        let is_exposed = has_spare_relay && self.has_common_point(key, role);
+        role == 1 || (!session.streams.is_empty() && (review.needs_third || is_exposed))
+    }
+
+    /// Whether the session's first `count` subflows could fail together while other relays work.
+    pub(super) fn has_common_point(&self, key: SessionKey, count: usize) -> bool {
+        let (relays, regions) = find_common_points(&self.directory, &self.list_subflow_paths(key, count));
+        !relays.is_empty() || (!regions.is_empty() && self.has_several_regions())
+    }
+
+    pub(super) fn has_several_regions(&self) -> bool {
+        self.directory.mesh().regions().nth(1).is_some()
     }
 
     /// Whether `candidate` would carry the session through a failure that takes both other subflows, or its copies.

@@ -91,7 +91,7 @@ impl Engine {
         let stream_limit = match left {
             _ if is_carrier => session.next_stream_index,
             Some((_, stream_limit)) => stream_limit,
-            None => return,
+            None => return self.announce_standby_loss(now, key, id, cause),
         };
         if session.streams.is_empty() && !session.has_undelivered_data() && session.subflows.len() > 1 {
             return;
@@ -128,6 +128,23 @@ impl Engine {
         session.last_break = (number, stream_limit);
         session.push_report(&Signal::Break(Box::new(Break { number, subflow, stream_limit, cause: cause.clone() })));
         self.report_streams(now, key, 0..stream_limit, cause);
+    }
+
+    /// The client of an unused session does not watch its entry relays, and relies on a standby for the report of a break.
+    /// So the connector repeats the last `Break` with the id of one that it has lost, which reports no stream.
+    fn announce_standby_loss(&mut self, now: Instant, key: SessionKey, subflow: u32, cause: &Teardown) {
+        let session = &mut self.sessions[key];
+        let is_unused = !session.streams.is_empty() && !session.is_in_use(now);
+        if !self.is_client && is_unused && cause.reason == Reason::RelayLinkLost {
+            let (number, stream_limit) = session.last_break;
+            session.push_report(&Signal::Break(Box::new(Break {
+                number,
+                subflow,
+                stream_limit,
+                cause: cause.clone(),
+            })));
+            self.schedule_flush(now, key, now);
+        }
     }
 
     /// Has the interactive channel sent: at once if an application waits, and otherwise after the idle delay.

@@ -79,6 +79,8 @@ pub enum Action {
     Transmit(LinkId),
     /// Close one bulk connection. The link goes on.
     Disconnect(LinkId, Connection),
+    /// Limit TCP's retransmission timeout on all connections of the link, or with `None` restore the system's limit.
+    LimitRetransmissionTimeout(LinkId, Option<Duration>),
     /// Close all connections and cancel any dial, after trying to send this record.
     Close(LinkId, Option<Vec<u8>>),
 }
@@ -270,6 +272,7 @@ impl<T: Copy> LinkTable<T> {
     pub fn note_received(&mut self, now: Instant, id: LinkId) {
         let Some(link) = self.links.get_mut(id) else { return };
         if link.liveness.note_received(now) {
+            self.actions.push_back(Action::LimitRetransmissionTimeout(id, None));
             self.events.push_back((id, LinkEvent::Revived));
         }
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{LinkEvent, LinkTable, queue_transmit};
+use super::{Action, LinkEvent, LinkTable, queue_transmit};
 use crate::{
     Instant,
     link::{BulkLimit, Link, LinkId, accounts::Recipient},
@@ -96,6 +96,8 @@ impl<T: Copy> LinkTable<T> {
                 link.liveness.is_silent = true;
                 self.stalled_link = link.is_dialer().then_some(id).or(self.stalled_link);
                 if !link.silence_grace.is_zero() {
+                    let limit = link.liveness.get_probe_interval();
+                    self.actions.push_back(Action::LimitRetransmissionTimeout(id, Some(limit)));
                     self.events.push_back((id, LinkEvent::Silent));
                 }
             }
