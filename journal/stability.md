@@ -107,8 +107,16 @@ load of over 200, and its generator was 84 s late: 22 streams timed out while cl
 
 **Failed: counting the closure of a client's last link as 700 ms of congestion,** so that dials race after 1 s. In three runs on a
 machine with a load of over 100, it had 3,003 to 3,636 pending handshakes, against 1,456 to 1,668 at de75b2e. With three relays, a
-client still dials all of them before the first has answered. The next attempt should wait 3 s beside a dial to a relay that has
-just closed or refused, which costs a client beside a hung region up to that much.
+client still dials all of them before the first has answered.
+
+**Chosen: after its last link has closed, a client races no dial to its home region for 3 s.** Each refusal extends that. Dials to other
+regions race as before, so a proxy's restart beside a hung region costs nothing. Eight CPUs of a quiet machine, three alternating runs:
+
+| | Most pending TLS handshakes | Relay CPU, s | Interruption p99, s |
+|---|---|---|---|
+| de75b2e | 1,614 to 1,808 | 6.3 to 6.7 | 2.8 to 3.0 |
+| No race at home | 2,165 to 2,237 | 6.5 to 7.0 | 2.9 to 3.7 |
+| Failed: idle clients also wait up to 0.9 s before the first dial | 1,466 to 3,055 | 6.7 to 7.3 | 3.2 to 3.5 |
 
 ## Other faults that stalls showed
 

@@ -1,0 +1,38 @@
+# Returning from an outage on the old circuits
+
+**Decision: while a client's link is silent, both of its ends limit TCP's retransmission timeout to about a second.** After an
+outage of 50 s at an RTT of 700 ms, a key's echo returns in 1.8 s on real processes, where a dial and a build took 4.8 s or more.
+
+## Problem
+
+TCP doubles its timeout, so after an outage the old connection waits about as long again. The client therefore dialed and built,
+which is seven round trips to the echo. No order of dials can beat that floor.
+
+## Options
+
+| Option | Round trips | Verdict |
+|---|---|---|
+| Dial and build | 7 | It remains for a new address, an outage above 60 s, and other systems |
+| Resume the link on a new connection | 3 | Not built. Onion layers count cells, so both ends would keep and repeat every unacknowledged record |
+| Keep one link free of data during the outage | 1 | Not built. The connector's `Break` takes that link as soon as the other is silent |
+| `TCP_THIN_LINEAR_TIMEOUTS` | | Not built. It covers only six retransmissions |
+| `TCP_RTO_MAX_MS` on every link | 1 to 2 | Not built. A full narrowband link has an RTT above the limit, and would repeat every packet |
+| **`TCP_RTO_MAX_MS` only while the link is silent** | 1 to 2, and up to 1 s | Chosen. The first byte that arrives removes the limit |
+
+The limit also scales the kernel's own timeout, which would end the connection after 14 s, as in
+[shrunken-window-outage](bugs/shrunken-window-outage.md). So `TCP_USER_TIMEOUT` is raised meanwhile, and the link's own 60 s apply.
+
+## Results
+
+Simulator, RTT 700 ms, 30 seeds, from the outage's end to the next echo in seconds.
+
+| Case | Median | Maximum |
+|---|---|---|
+| The address changes, so the client dials and builds | 4.8 | 5.4 |
+| The address stays; outages of 10 to 48 s | 1.0 | 1.4 |
+
+The cost is one packet a second in each direction for each connection of a silent link, for at most 60 s.
+
+## Not reached
+
+- It needs Linux 6.15 at both ends. Windows and macOS clients still dial and build.
