@@ -31,7 +31,10 @@ Simulator, RTT 700 ms, 30 seeds, from the outage's end to the next echo in secon
 | The address changes, so the client dials and builds | 4.8 | 5.4 |
 | The address stays; outages of 10 to 48 s | 1.0 | 1.4 |
 
-The cost is one packet a second in each direction for each connection of a silent link, for at most 60 s.
+The cost is one packet a second in each direction on a silent link, for at most 60 s.
+
+**Failed: limiting the bulk connections too.** Toward a relay that was cut off, each repeated a full packet every second, and keystrokes
+on the new path waited 28 ms behind them in 3 of 80 seeds. After a pong, the link replaces bulk connections that stay silent.
 
 ## Not reached
 

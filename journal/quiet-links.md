@@ -31,6 +31,13 @@ Simulator, 16 seeds each, one idle stream. It has no endorsements. Times are the
 | Three regions | 942 | 3.0 | 2.9, and 3.9 with the site |
 | Eight regions | 942 | | 3.0 |
 
+Real processes and OpenSSH on an emulated hotel link, 100 s after 30 s without a key, one run each, before and after:
+
+| Network | kB an hour | Packets a second | Wakeups a second |
+|---|---|---|---|
+| One region | 1,040, 647 | 3.4, 1.9 | 6.4, 4.8 |
+| Three regions | 1,267, 327 | 3.8, 0.85 | 7.0, 2.7 |
+
 ## Building ahead
 
 A first stream to a site took six round trips through SOCKS5: four hops, the open and the request.

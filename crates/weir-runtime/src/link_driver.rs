@@ -546,11 +546,8 @@ impl LinkDriver {
                 Action::Dial(link, connection, dial) => self.start_dial((link, connection), *dial),
                 Action::Disconnect(link, connection) => drop(self.remove_slot((link, connection))),
                 Action::LimitRetransmissionTimeout(link, limit) => {
-                    for slot in self.links.get(&link).into_iter().flatten() {
-                        if let Some(Slot::Open(io, _)) = slot {
-                            io.limit_retransmission_timeout(limit);
-                        }
-                    }
+                    let io = self.get_io((link, Connection::Interactive));
+                    io.into_iter().for_each(|io| io.limit_retransmission_timeout(limit));
                 }
                 Action::Close(link, farewell) => {
                     self.check_stalled_link(node);

@@ -133,9 +133,8 @@ impl Simulation {
                     .for_each(|it| self.close_socket(it));
             }
             Action::LimitRetransmissionTimeout(link, limit) => {
-                let connections = (link, Connection::Interactive)..=(link, Connection::Bulk(u8::MAX));
-                let sockets = self.workers[worker].sockets.range(connections);
-                sockets.for_each(|(_, &socket)| self.network.limit_retransmission_timeout(socket, limit));
+                let socket = self.workers[worker].sockets.get(&(link, Connection::Interactive));
+                socket.into_iter().for_each(|&socket| self.network.limit_retransmission_timeout(socket, limit));
             }
             Action::Close(link, record) => {
                 let connections = (link, Connection::Interactive)..=(link, Connection::Bulk(u8::MAX));
