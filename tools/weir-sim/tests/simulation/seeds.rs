@@ -123,7 +123,7 @@ mod known_issues {
     #[test]
     fn no_random_scenario_fails_outside_the_known_classes() {
         let seeds = [700040292, 700052862, 700090445, 700136302, 700144730, 700158766, 700160966, 700176142, 700192602];
-        assert_seeds_outside_classes(&seeds, &[700040292], "for more than 5 s");
+        assert_seeds_outside_classes(&seeds, &[700136302], "for more than 5 s");
     }
 
     #[test]
@@ -156,7 +156,7 @@ mod known_issues {
     #[test]
     fn a_stream_among_three_relays_resumes_within_5_seconds() {
         let seeds = [42318, 123130, 83000610, 520012030, 530032276, 540036432];
-        assert_seeds_in_class(KnownIssue::DelayAmongThreeRelays, &seeds, &[42318, 123130, 530032276, 540036432]);
+        assert_seeds_in_class(KnownIssue::DelayAmongThreeRelays, &seeds, &[42318, 123130]);
     }
 
     #[test]
