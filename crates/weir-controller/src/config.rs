@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use sqlx::sqlite::SqliteConnectOptions;
 use url::Url;
 
-use crate::{error::Error, oidc::OidcConfig, postgresql::url::PostgreSqlUrl};
+use crate::{error::Error, oidc_config::OidcConfig, postgresql::url::PostgreSqlUrl};
 
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);
 /// Keeps every expiry time within the range of the database's integers and of date formatting.

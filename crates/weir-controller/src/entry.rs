@@ -11,7 +11,7 @@ use weir_directory::{Name, Record, UnixSeconds, Update, decode_prefix, encode};
 use crate::{
     account::{Account, AppendedFields},
     error::Error,
-    scim::resources::ResourceRecord,
+    scim_resources::ResourceRecord,
 };
 
 /// Follows each value that is decoded. An appended field that the value lacks then reads as 0, `None` or empty.

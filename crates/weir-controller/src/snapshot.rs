@@ -12,7 +12,7 @@ use crate::{
     entry::{AccountRecord, Delivery, LogEntry, Marks, Recovery},
     error::Error,
     key_file::KeyFile,
-    scim::resources::Resources,
+    scim_resources::Resources,
 };
 
 /// Longer than a node's report counts as recent.

@@ -11,7 +11,7 @@ use crate::{
     error::refuse_input,
     identities::{Invitee, check_group_count, join_names},
     invitation::MAX_DEVICE_COUNT,
-    scim::resources::{IndexKey, ResourceKind},
+    scim_resources::{IndexKey, ResourceKind},
     transaction::Transaction,
 };
 

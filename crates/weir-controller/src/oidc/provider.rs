@@ -18,7 +18,7 @@ use weir_enrollment::{
 };
 use weir_transport::Dialer;
 
-use super::config::OidcConfig;
+use crate::oidc_config::OidcConfig;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
 /// Bounds how long a key that the provider has withdrawn is accepted.

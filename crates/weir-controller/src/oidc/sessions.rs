@@ -20,7 +20,6 @@ use weir_transport::Dialer;
 
 use super::{
     accounts::{Admission, Confirmation},
-    config::OidcConfig,
     provider::{Claims, ErrorResponse, Provider, ProviderError, Tokens},
 };
 use crate::{
@@ -28,6 +27,7 @@ use crate::{
     controller::Controller,
     database::upsert_rows,
     error::{Error, refuse_input},
+    oidc_config::OidcConfig,
 };
 
 const LOCK_COUNT: usize = 256;

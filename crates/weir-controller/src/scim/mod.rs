@@ -5,7 +5,6 @@ pub mod filter;
 mod patch;
 mod provisioning;
 mod query;
-pub(crate) mod resources;
 mod routes;
 mod schema;
 

@@ -7,9 +7,9 @@ use serde_json::{Value, json};
 use super::{
     failure::Failure,
     filter::{Filter, Operator, Path, get_member, list_elements},
-    resources::{ResourceKind, Resources},
     schema::{Attribute, ValueType, find_attribute, is_ignored_attribute, list_attributes},
 };
+use crate::scim_resources::{ResourceKind, Resources};
 
 /// Of one resource's attributes, which every relay stores in its copy of the log.
 const MAX_ATTRIBUTES_SIZE: usize = 4096;

@@ -7,17 +7,14 @@ use serde_json::Value;
 use weir_directory::{GroupId, Name};
 use weir_enrollment::api::Refusal;
 
-use super::{
-    failure::Failure,
-    patch::Edit,
-    resources::{IndexKey, Resource, ResourceKind},
-};
+use super::{failure::Failure, patch::Edit};
 use crate::{
     account::{
         Account, Kind, ProviderLink, Subject, UNKNOWN_GROUPS, convert_to_name, find_free_name, list_changed_names,
     },
     entry::Removals,
     identities::{GroupNames, join_names},
+    scim_resources::{IndexKey, Resource, ResourceKind},
     staff::compute_default_limit,
     transaction::Transaction,
 };

@@ -8,10 +8,12 @@ use super::{
     failure::Failure,
     filter::{Filter, Path, get_member, list_elements},
     patch::parse_id,
-    resources::{IndexKey, Resource, ResourceKind},
     schema::{MAX_PAGE_SIZE, format_schema_urn},
 };
-use crate::snapshot::Snapshot;
+use crate::{
+    scim_resources::{IndexKey, Resource, ResourceKind},
+    snapshot::Snapshot,
+};
 
 const DEFAULT_PAGE_SIZE: usize = 100;
 

@@ -17,7 +17,6 @@ use super::{
     failure::Failure,
     patch::{Edit, parse_id},
     query::{Query, format_list},
-    resources::ResourceKind,
     schema::{describe_resource_type, describe_schema, describe_service},
 };
 use crate::{
@@ -26,6 +25,7 @@ use crate::{
     controller::Controller,
     error::Error,
     http_connection::Request,
+    scim_resources::ResourceKind,
     snapshot::Snapshot,
     transaction::{Transaction, WriteMode},
 };

@@ -2,7 +2,8 @@
 
 use serde_json::{Map, Value, json};
 
-use super::{failure::Failure, filter::list_elements, resources::ResourceKind};
+use super::{failure::Failure, filter::list_elements};
+use crate::scim_resources::ResourceKind;
 
 pub(super) const MAX_PAGE_SIZE: usize = 1000;
 /// The attributes of RFC 7643 that a request may set without effect.

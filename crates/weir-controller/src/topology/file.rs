@@ -2,13 +2,10 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    net::{Ipv6Addr, SocketAddr},
-    num::NonZeroU16,
-    ops::RangeInclusive,
     time::Duration,
 };
 
-use serde::{Deserialize, Deserializer, de::Error};
+use serde::Deserialize;
 use toml::Spanned;
 use weir_directory::{Name, Service};
 use weir_enrollment::api::Refusal;
@@ -16,6 +13,7 @@ use weir_enrollment::api::Refusal;
 use super::{
     client_defaults::ClientTable,
     services::{HostClaims, ServiceEntry},
+    values::{RoamingTimeout, Source, check_addresses},
 };
 use crate::error::refuse_input;
 
@@ -60,31 +58,10 @@ struct PolicyEntry {
     sites: Option<Names>,
 }
 
-/// How long an interrupted stream waits for a new path, as the topology file writes it.
-#[derive(Debug, Clone, Copy)]
-pub struct RoamingTimeout(pub(super) Duration);
-
-impl RoamingTimeout {
-    /// Endpoints would raise a shorter value to the minimum of a lease.
-    const RANGE: RangeInclusive<Duration> = Duration::from_secs(5)..=Duration::from_secs(7 * 24 * 3600);
-}
-
-impl<'de> Deserialize<'de> for RoamingTimeout {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let value = toml::Value::deserialize(deserializer)?;
-        let duration = value.as_str().and_then(|text| humantime::parse_duration(text).ok());
-        duration.filter(|duration| Self::RANGE.contains(duration)).map(Self).ok_or_else(|| {
-            Error::custom(format!(
-                "invalid roaming_timeout {value}: expected a duration from 5s to 7days, such as \"15m\""
-            ))
-        })
-    }
-}
-
 /// A topology in which every name is unique and every reference resolves.
 #[derive(Default)]
 pub(crate) struct Topology<'a> {
-    text: &'a str,
+    source: Source<'a>,
     pub controllers: Option<Vec<String>>,
     pub roaming_timeout: Option<Duration>,
     pub client_defaults: BTreeMap<Name, String>,
@@ -119,9 +96,9 @@ pub(crate) enum Subject {
 
 impl<'a> Topology<'a> {
     pub fn parse(text: &'a str) -> Result<Self, Refusal> {
-        let mut topology = Self { text, ..Self::default() };
+        let mut topology = Self { source: Source(text), ..Self::default() };
         let file: File = toml::from_str(text).map_err(|error| {
-            let line = error.span().map(|span| topology.find_line(span.start));
+            let line = error.span().map(|span| topology.source.find_line(span.start));
             refuse_input(line, error.message().trim_end())
         })?;
         topology.roaming_timeout = file.roaming_timeout.map(|it| it.0);
@@ -175,7 +152,7 @@ impl<'a> Topology<'a> {
             let (name, site) = (entry.name.get_ref(), self.resolve_name("site", &self.sites, &entry.site)?);
             let subjects =
                 service_subjects.get(name).into_iter().chain(site_subjects.get(&site)).flatten().cloned().collect();
-            Ok((name.clone(), ServiceDeclaration { service: entry.to_service(self, &mut claims)?, subjects }))
+            Ok((name.clone(), ServiceDeclaration { service: entry.to_service(self.source, &mut claims)?, subjects }))
         };
         file.service.iter().map(declare_service).collect()
     }
@@ -205,7 +182,7 @@ impl<'a> Topology<'a> {
                 );
             }
             if let Some(other_offset) = declarations.insert(name.clone(), offset) {
-                let first_line = self.find_line(offset.min(other_offset));
+                let first_line = self.source.find_line(offset.min(other_offset));
                 let message = format!("duplicate {kind} name {name:?}, first on line {first_line}");
                 return Err(self.refuse_at(offset.max(other_offset), message));
             }
@@ -226,32 +203,6 @@ impl<'a> Topology<'a> {
     }
 
     pub fn refuse_at(&self, offset: usize, message: String) -> Refusal {
-        refuse_input(Some(self.find_line(offset)), message)
+        self.source.refuse_at(offset, message)
     }
-
-    pub(super) fn find_line(&self, offset: usize) -> u64 {
-        self.text.bytes().take(offset).filter(|byte| *byte == b'\n').count() as u64 + 1
-    }
-}
-
-const MAX_ADDRESS_COUNT: usize = 8;
-
-/// Checks the addresses at which others dial one relay, or the controllers.
-pub(crate) fn check_addresses(addresses: &[String]) -> Result<(), String> {
-    if !(1..=MAX_ADDRESS_COUNT).contains(&addresses.len()) {
-        return Err(format!("expected 1 to {MAX_ADDRESS_COUNT} addresses, found {}", addresses.len()));
-    }
-    match addresses.iter().find(|address| !is_dialable(address)) {
-        Some(address) => Err(format!("invalid address {address:?}: expected a HOST:PORT that other machines can dial")),
-        None => Ok(()),
-    }
-}
-
-pub(super) fn is_dialable(address: &str) -> bool {
-    let Some((host, port)) = address.rsplit_once(':') else { return false };
-    let is_host_name = (1..=253).contains(&host.len())
-        && host.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-._".contains(&byte));
-    let is_ipv6 = host.strip_prefix('[').and_then(|host| host.strip_suffix(']')?.parse::<Ipv6Addr>().ok()).is_some();
-    let is_wildcard = address.parse::<SocketAddr>().is_ok_and(|address| address.ip().is_unspecified());
-    (is_host_name || is_ipv6) && !is_wildcard && port.parse::<NonZeroU16>().is_ok()
 }

@@ -3,6 +3,7 @@
 mod client_defaults;
 mod file;
 mod services;
+mod values;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
@@ -12,9 +13,10 @@ use serde::{Deserialize, Serialize};
 use weir_directory::{Connector, Contents, GroupId, Name, Relay, Service, Table, format_port_ranges};
 use weir_enrollment::api::Refusal;
 
-pub use file::RoamingTimeout;
 use file::Subject;
-pub(crate) use file::{Topology, check_addresses};
+pub(crate) use file::Topology;
+pub use values::RoamingTimeout;
+pub(crate) use values::check_addresses;
 
 use crate::{
     account::{Account, Kind, UNKNOWN_GROUPS},

@@ -9,7 +9,7 @@ use weir_directory::{
 };
 use weir_enrollment::api::Refusal;
 
-use super::file::{RoamingTimeout, Topology, is_dialable};
+use super::values::{RoamingTimeout, Source, is_dialable};
 
 /// That of 10.0.0.0/8 and of fc00::/7. A shorter prefix would take a part of the internet from every client.
 const MIN_PREFIX_LENGTHS: [u8; 2] = [8, 7];
@@ -46,8 +46,8 @@ pub(super) type HostClaims = HashMap<HostPattern, Vec<(PortRange, usize)>>;
 
 impl ServiceEntry {
     /// Returns the service without its groups, and adds its hosts to `claims`.
-    pub fn to_service(&self, topology: &Topology<'_>, claims: &mut HostClaims) -> Result<Service, Refusal> {
-        let mut ports = self.list_ports(topology)?;
+    pub fn to_service(&self, source: Source<'_>, claims: &mut HostClaims) -> Result<Service, Refusal> {
+        let mut ports = self.list_ports(source)?;
         let port = ports[0].first;
         if ports == [PortRange::from_port(Protocol::Tcp, port)] {
             ports.clear();
@@ -60,19 +60,19 @@ impl ServiceEntry {
         };
         if let Some(text) = &self.target {
             let target = self.parse_target(text.get_ref(), &service);
-            service.target = Some(target.map_err(|message| topology.refuse_at(text.span().start, message))?);
+            service.target = Some(target.map_err(|message| source.refuse_at(text.span().start, message))?);
         }
         for entry in &self.hosts {
             let (mut host, offset) = (entry.get_ref().clone(), entry.span().start);
             host.port = host.port.or(service.ports.is_empty().then_some(port));
-            let refuse = |cause| topology.refuse_at(offset, format!("invalid host \"{host}\": {cause}"));
+            let refuse = |cause| source.refuse_at(offset, format!("invalid host \"{host}\": {cause}"));
             check_host(&host).map_err(refuse)?;
             let (claimed, ports) = (claims.entry(host.pattern.clone()).or_default(), service.list_entry_ports(&host));
             let find_claim = |range: &PortRange| claimed.iter().find(|(other, _)| other.overlaps(*range));
             if let Some((range, first_offset)) = ports.iter().find_map(find_claim) {
-                let line = topology.find_line(*first_offset);
+                let line = source.find_line(*first_offset);
                 let message = format!("duplicate host \"{host}\", first on line {line} with port {range}");
-                return Err(topology.refuse_at(offset, message));
+                return Err(source.refuse_at(offset, message));
             }
             claimed.extend(ports.into_iter().map(|range| (range, offset)));
             service.hosts.push(host);
@@ -81,8 +81,8 @@ impl ServiceEntry {
     }
 
     /// Returns `port` and then `ports`. There is at least one.
-    fn list_ports(&self, topology: &Topology<'_>) -> Result<Vec<PortRange>, Refusal> {
-        let refuse = |message: String| topology.refuse_at(self.name.span().start, message);
+    fn list_ports(&self, source: Source<'_>) -> Result<Vec<PortRange>, Refusal> {
+        let refuse = |message: String| source.refuse_at(self.name.span().start, message);
         if self.ports.len() > MAX_PORT_RANGE_COUNT {
             return Err(refuse(format!("`ports` has {} entries, more than {MAX_PORT_RANGE_COUNT}", self.ports.len())));
         }

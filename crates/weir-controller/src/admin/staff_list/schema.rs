@@ -6,10 +6,7 @@ use clap::Args;
 use weir_directory::{Name, NameError};
 use weir_enrollment::api::Refusal;
 
-use super::{
-    status::ActiveCondition,
-    table::{Row, Source, Table, normalize_text},
-};
+use super::table::{Row, Source, Table, normalize_text};
 use crate::error::refuse_input;
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
@@ -35,6 +32,25 @@ pub struct ColumnOptions {
     /// The title or number of a CSV column that holds no names, groups or status; repeat it for several
     #[arg(long = "ignore-column", value_name = "COLUMN")]
     pub ignored_columns: Vec<String>,
+}
+
+/// The argument of `--active-if`.
+#[derive(Debug, Clone)]
+pub struct ActiveCondition {
+    pub(super) column: String,
+    pub(super) values: Vec<String>,
+}
+
+impl std::str::FromStr for ActiveCondition {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let (column, values) = text.split_once('=').ok_or("expected COLUMN=VALUE[,VALUE...]")?;
+        Ok(Self {
+            column: column.trim().into(),
+            values: values.split(',').map(|it| it.trim().to_lowercase()).collect(),
+        })
+    }
 }
 
 pub(super) struct Schema {

@@ -2,32 +2,11 @@
 //!
 //! A known title with known values is honored. Any other sign of a status is refused until an option explains it.
 
-use std::str::FromStr;
-
 use super::{
-    schema::{ColumnOptions, Schema, select_columns},
+    schema::{ActiveCondition, ColumnOptions, Schema, select_columns},
     status_words::*,
     table::{Row, normalize_text, normalize_value},
 };
-
-/// The argument of `--active-if`.
-#[derive(Debug, Clone)]
-pub struct ActiveCondition {
-    column: String,
-    values: Vec<String>,
-}
-
-impl FromStr for ActiveCondition {
-    type Err = &'static str;
-
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let (column, values) = text.split_once('=').ok_or("expected COLUMN=VALUE[,VALUE...]")?;
-        Ok(Self {
-            column: column.trim().into(),
-            values: values.split(',').map(|it| it.trim().to_lowercase()).collect(),
-        })
-    }
-}
 
 enum Format {
     /// Words such as `Active` and `Suspended`.

@@ -2,12 +2,14 @@
 
 use std::sync::Arc;
 
-use imbl::{OrdMap, OrdSet};
+use imbl::{
+    OrdMap, OrdSet,
+    ordmap::DiffItem::{Add, Remove, Update},
+};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use weir_directory::Name;
 
-use super::filter::list_elements;
 use crate::account::{Account, convert_to_name};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -71,7 +73,7 @@ impl ResourceKind {
     /// `attributes` are in the form of the schema.
     pub fn list_index_keys(self, attributes: &Value) -> Vec<IndexKey> {
         let unique_name = attributes[self.get_unique_attribute()].as_str();
-        let emails = list_elements(&attributes["emails"]).iter().filter_map(|email| email["value"].as_str());
+        let emails = attributes["emails"].as_array().into_iter().flatten().filter_map(|email| email["value"].as_str());
         let topology_group = unique_name.filter(|_| self == Self::Group).and_then(convert_to_name);
         (unique_name.map(|name| IndexKey::UniqueName(name.to_lowercase().into())).into_iter())
             .chain(attributes["externalId"].as_str().map(|id| IndexKey::ExternalId(id.into())))
@@ -141,7 +143,6 @@ impl Resources {
         let mut records = Vec::new();
         for kind in ResourceKind::ALL {
             for item in shared.get_table(kind).diff(other.get_table(kind)) {
-                use imbl::ordmap::DiffItem::{Add, Remove, Update};
                 let (Add(id, _) | Remove(id, _) | Update { new: (id, _), .. }) = item;
                 let [base, own, changed] = [shared, self, other].map(|side| side.get_table(kind).get(id));
                 let get_rank =
