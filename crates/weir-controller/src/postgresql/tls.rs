@@ -4,7 +4,6 @@ use std::{net::IpAddr, path::PathBuf, sync::Arc};
 
 use rustls::{
     CertificateError, ClientConfig, DigitallySignedStruct, Error, RootCertStore, SignatureScheme,
-    SupportedProtocolVersion,
     client::{
         danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
         verify_server_cert_signed_by_trust_anchor, verify_server_name,
@@ -31,7 +30,6 @@ pub(crate) struct TlsSettings {
     /// The only roots that are trusted. With it, the chain is verified in every mode.
     pub root_file: Option<PathBuf>,
     pub has_system_roots: bool,
-    pub versions: Vec<&'static SupportedProtocolVersion>,
     /// The client's certificate chain and key.
     pub client_files: Option<(PathBuf, PathBuf)>,
 }
@@ -43,7 +41,7 @@ impl TlsSettings {
         let algorithms = provider.signature_verification_algorithms;
         let verifier =
             Verifier { roots: self.load_roots()?, checks_name: self.mode == TlsMode::VerifyFull, algorithms };
-        let builder = ClientConfig::builder_with_provider(provider).with_protocol_versions(&self.versions);
+        let builder = ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions();
         let builder = builder.map_err(|error| error.to_string())?.dangerous();
         let builder = builder.with_custom_certificate_verifier(Arc::new(verifier));
         let config = match &self.client_files {

@@ -1,4 +1,4 @@
-//! Reads a connection URL with libpq's meaning, and refuses what it cannot honor.
+//! Reads the subset of libpq's connection URLs that docs/admin.md lists, and refuses the rest.
 
 use std::{
     collections::{BTreeMap, HashSet},
@@ -8,54 +8,38 @@ use std::{
     time::Duration,
 };
 
-use rustls::{
-    SupportedProtocolVersion,
-    version::{TLS12, TLS13},
-};
 use sqlx::{ConnectOptions, postgres::PgConnectOptions};
 use url::Url;
 
 use super::tls::{TlsMode, TlsSettings};
 
 /// Parameters that the SQL driver handles as libpq does.
-const DRIVER_PARAMETERS: [&str; 8] =
-    ["host", "port", "dbname", "user", "password", "application_name", "options", "statement-cache-capacity"];
-/// Parameters that are handled here, each with the environment variable that is its default.
-const OWN_PARAMETERS: [(&str, &str); 20] = [
-    ("hostaddr", "PGHOSTADDR"),
-    ("connect_timeout", "PGCONNECT_TIMEOUT"),
-    ("sslmode", "PGSSLMODE"),
-    ("sslrootcert", "PGSSLROOTCERT"),
-    ("sslcert", "PGSSLCERT"),
-    ("sslkey", "PGSSLKEY"),
-    ("sslcrl", "PGSSLCRL"),
-    ("sslcrldir", "PGSSLCRLDIR"),
-    ("channel_binding", "PGCHANNELBINDING"),
-    ("gssencmode", "PGGSSENCMODE"),
-    ("require_auth", "PGREQUIREAUTH"),
-    ("target_session_attrs", "PGTARGETSESSIONATTRS"),
-    ("requiressl", "PGREQUIRESSL"),
-    ("ssl_min_protocol_version", "PGSSLMINPROTOCOLVERSION"),
-    ("ssl_max_protocol_version", "PGSSLMAXPROTOCOLVERSION"),
-    ("service", "PGSERVICE"),
-    ("requirepeer", "PGREQUIREPEER"),
-    ("sslsni", "PGSSLSNI"),
-    ("sslcertmode", "PGSSLCERTMODE"),
-    ("sslnegotiation", "PGSSLNEGOTIATION"),
+const DRIVER_PARAMETERS: [&str; 7] = ["host", "port", "dbname", "user", "password", "application_name", "options"];
+/// Parameters that are handled here, each with the environment variable that is its default, and its supported values
+/// if they are few.
+const OWN_PARAMETERS: [(&str, &str, &[&str]); 9] = [
+    ("hostaddr", "PGHOSTADDR", &[]),
+    ("connect_timeout", "PGCONNECT_TIMEOUT", &[]),
+    ("sslmode", "PGSSLMODE", &[]),
+    ("sslrootcert", "PGSSLROOTCERT", &[]),
+    ("sslcert", "PGSSLCERT", &[]),
+    ("sslkey", "PGSSLKEY", &[]),
+    ("channel_binding", "PGCHANNELBINDING", &["disable", "prefer"]),
+    ("gssencmode", "PGGSSENCMODE", &["disable", "prefer"]),
+    ("target_session_attrs", "PGTARGETSESSIONATTRS", &["any", "read-write", "primary"]),
 ];
-/// The values that need nothing which the driver lacks. A parameter with none is not supported at all.
-const SUPPORTED_VALUES: [(&str, &[&str]); 11] = [
-    ("channel_binding", &["disable", "prefer"]),
-    ("gssencmode", &["disable", "prefer"]),
-    ("target_session_attrs", &["any", "read-write", "primary"]),
-    ("require_auth", &[]),
-    ("sslcrl", &[]),
-    ("sslcrldir", &[]),
-    ("service", &[]),
-    ("requirepeer", &[]),
-    ("sslsni", &["1"]),
-    ("sslcertmode", &["allow"]),
-    ("sslnegotiation", &["postgres"]),
+/// Each can make libpq refuse a server, so none may be ignored.
+const UNSUPPORTED_VARIABLES: [&str; 10] = [
+    "PGREQUIREAUTH",
+    "PGREQUIREPEER",
+    "PGREQUIRESSL",
+    "PGSERVICE",
+    "PGSSLCERTMODE",
+    "PGSSLCRL",
+    "PGSSLCRLDIR",
+    "PGSSLMAXPROTOCOLVERSION",
+    "PGSSLMINPROTOCOLVERSION",
+    "PGSSLNEGOTIATION",
 ];
 /// Short, so that after a failover the next attempt finds the new server.
 const DEFAULT_CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -111,25 +95,25 @@ fn parse_parameters(
     get_variable: impl Fn(&str) -> Option<String>,
 ) -> Result<(BTreeMap<&'static str, String>, Url, PgConnectOptions), String> {
     let url: Url = text.parse().map_err(|error| format!("the URL is malformed: {error}"))?;
-    let defaults = OWN_PARAMETERS.iter().filter_map(|(name, variable)| Some((*name, get_variable(variable)?)));
+    if let Some(name) = UNSUPPORTED_VARIABLES.iter().find(|name| get_variable(name).is_some_and(|it| !it.is_empty())) {
+        return Err(format!("the environment variable {name} is not supported; unset it for the controller"));
+    }
+    let defaults = OWN_PARAMETERS.iter().filter_map(|(name, variable, _)| Some((*name, get_variable(variable)?)));
     let (mut parameters, mut driver_url) = (defaults.collect::<BTreeMap<_, _>>(), url.clone());
     driver_url.set_query(None);
     for (name, value) in url.query_pairs() {
-        let name = resolve_alias(&name);
-        if name == "requiressl" {
-            parameters.insert("sslmode", if value.starts_with('1') { "require" } else { "prefer" }.into());
-        } else if let Some((name, _)) = OWN_PARAMETERS.iter().find(|(own_name, _)| *own_name == name) {
+        if let Some((name, ..)) = OWN_PARAMETERS.iter().find(|(own_name, ..)| *own_name == name) {
             parameters.insert(name, value.into());
-        } else if DRIVER_PARAMETERS.contains(&name) {
-            driver_url.query_pairs_mut().append_pair(name, &value);
+        } else if DRIVER_PARAMETERS.contains(&&*name) {
+            driver_url.query_pairs_mut().append_pair(&name, &value);
         } else {
-            return Err(format!("the parameter {name:?} is not supported"));
+            let supported = DRIVER_PARAMETERS.into_iter().chain(OWN_PARAMETERS.map(|it| it.0)).collect::<Vec<_>>();
+            return Err(format!("the parameter {name:?} is not supported; expected one of {}", supported.join(", ")));
         }
     }
     parameters.retain(|_, value| !value.is_empty());
-    for (name, supported) in SUPPORTED_VALUES {
+    for (name, variable, supported) in OWN_PARAMETERS.into_iter().filter(|it| !it.2.is_empty()) {
         if parameters.get(name).is_some_and(|value| !supported.contains(&value.as_str())) {
-            let variable = OWN_PARAMETERS.iter().find(|(own_name, _)| *own_name == name).map_or("", |it| it.1);
             return Err(format!(
                 "the value of {name} is not supported; expected one of {supported:?}, or none, in the URL or {variable}"
             ));
@@ -140,17 +124,6 @@ fn parse_parameters(
         return Err("a list of hosts is not supported; use one name that follows the primary".into());
     }
     Ok((parameters, driver_url, options))
-}
-
-/// These spellings are the driver's own.
-fn resolve_alias(name: &str) -> &str {
-    match name {
-        "ssl-mode" => "sslmode",
-        "ssl-root-cert" | "ssl-ca" => "sslrootcert",
-        "ssl-cert" => "sslcert",
-        "ssl-key" => "sslkey",
-        name => name,
-    }
 }
 
 fn resolve_tls(parameters: BTreeMap<&str, String>, default_directory: Option<PathBuf>) -> Result<TlsSettings, String> {
@@ -165,7 +138,6 @@ fn resolve_tls(parameters: BTreeMap<&str, String>, default_directory: Option<Pat
         Some("verify-full") => TlsMode::VerifyFull,
         _ if has_system_roots => return Err("sslrootcert=system needs sslmode=verify-full".into()),
         Some("disable") => TlsMode::Disable,
-        None if parameters.get("requiressl").is_some_and(|value| value.starts_with('1')) => TlsMode::Require,
         None | Some("prefer") => TlsMode::Prefer,
         Some("require") => TlsMode::Require,
         Some("verify-ca") => TlsMode::VerifyCa,
@@ -181,25 +153,7 @@ fn resolve_tls(parameters: BTreeMap<&str, String>, default_directory: Option<Pat
     if let Some(path) = find_file("sslcrl", "root.crl").filter(|_| root_file.is_some() && mode != TlsMode::Disable) {
         return Err(format!("revocation lists are not supported, and libpq would check {}", path.display()));
     }
-    let (root_file, versions) = (root_file.filter(|_| !has_system_roots), resolve_versions(&parameters)?);
-    Ok(TlsSettings { mode, root_file, has_system_roots, versions, client_files })
-}
-
-fn resolve_versions(parameters: &BTreeMap<&str, String>) -> Result<Vec<&'static SupportedProtocolVersion>, String> {
-    let versions = [("TLSv1", None), ("TLSv1.1", None), ("TLSv1.2", Some(&TLS12)), ("TLSv1.3", Some(&TLS13))];
-    let find_index = |name: &str, default_index| match parameters.get(name) {
-        None => Ok(default_index),
-        Some(value) => {
-            let index = versions.iter().position(|(label, _)| label.eq_ignore_ascii_case(value));
-            index.ok_or_else(|| format!("{name} must be TLSv1, TLSv1.1, TLSv1.2 or TLSv1.3"))
-        }
-    };
-    let range = find_index("ssl_min_protocol_version", 0)?..=find_index("ssl_max_protocol_version", 3)?;
-    let allowed: Vec<_> = range.filter_map(|index| versions[index].1).collect();
-    if allowed.is_empty() {
-        return Err("ssl_min_protocol_version and ssl_max_protocol_version must allow TLSv1.2 or TLSv1.3".into());
-    }
-    Ok(allowed)
+    Ok(TlsSettings { mode, root_file: root_file.filter(|_| !has_system_roots), has_system_roots, client_files })
 }
 
 #[cfg(test)]
@@ -211,8 +165,8 @@ mod tests {
         for (query, expected) in [
             ("sslpassword=hunter2", "\"sslpassword\" is not supported"),
             ("channel_binding=require", "channel_binding is not supported"),
-            ("require_auth=scram-sha-256", "require_auth is not supported"),
-            ("sslcrl=revoked.pem", "sslcrl is not supported"),
+            ("require_auth=scram-sha-256", "\"require_auth\" is not supported"),
+            ("sslcrl=revoked.pem", "\"sslcrl\" is not supported"),
             ("sslmode=verify-full", "needs sslrootcert"),
             ("sslmode=require&sslrootcert=system", "needs sslmode=verify-full"),
             ("sslmode=allow", "sslmode must be"),
@@ -229,9 +183,9 @@ mod tests {
         let parse_with = |name: &str, value: &str| {
             PostgreSqlUrl::parse("postgres://database.example/weir", |it| (it == name).then(|| value.into()))
         };
-        assert_eq!(parse_with("PGREQUIRESSL", "1").unwrap().server.unwrap().tls.mode, TlsMode::Require);
-        assert_eq!(parse_with("PGSSLMINPROTOCOLVERSION", "TLSv1.3").unwrap().server.unwrap().tls.versions, [&TLS13]);
-        assert!(parse_with("PGSERVICE", "weir").is_err() && parse_with("PGSSLMAXPROTOCOLVERSION", "TLSv1.1").is_err());
+        for name in ["PGREQUIRESSL", "PGSSLMINPROTOCOLVERSION", "PGSSLMAXPROTOCOLVERSION", "PGSERVICE", "PGSSLCRL"] {
+            assert!(parse_with(name, "1").err().unwrap().contains(name));
+        }
         let home = tempfile::tempdir().unwrap();
         for name in [".postgresql/root.crt", ".postgresql/root.crl"] {
             weir_directory::write_private_file(&home.path().join(name), &[]).unwrap();
