@@ -109,7 +109,10 @@ impl Controller {
     }
 
     async fn insert_audit_rows(&self, rows: &[&AuditEntry]) -> Result<(), Error> {
-        let tuples: Vec<_> = (0..rows.len()).map(|index| format_parameters(6 * index, 6)).collect();
+        // SQLite searches a list for each numbered parameter, which takes quadratic time.
+        let format_tuple =
+            |index| if self.database.is_sqlite { "(?, ?, ?, ?, ?, ?)".into() } else { format_parameters(6 * index, 6) };
+        let tuples: Vec<_> = (0..rows.len()).map(format_tuple).collect();
         let statement = format!(
             "INSERT INTO audit_log (sequence, recorded_at, actor, action, subject, detail) VALUES {} \
              ON CONFLICT DO NOTHING",

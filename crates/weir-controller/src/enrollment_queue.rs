@@ -10,8 +10,11 @@ use tokio::{
     sync::{Mutex, oneshot},
     time::{Instant, sleep_until},
 };
-use weir_directory::{Credential, Directory, Name, Role, Scope, SignedCredential, Update};
-use weir_enrollment::api::{EnrollRequest, Grant, Refusal};
+use weir_directory::{Credential, Directory, Name, Role, Scope, SignedCredential};
+use weir_enrollment::{
+    PackedUpdate,
+    api::{EnrollRequest, Grant, Refusal},
+};
 
 use crate::{
     contacts::{Contact, Contacts, save_contacts},
@@ -50,7 +53,7 @@ pub(crate) struct EnrollmentQueue {
     /// Locked by the caller that commits the next batch.
     last_commit_at: Mutex<Option<Instant>>,
     /// The whole public directory, which each new client gets.
-    public_update: std::sync::Mutex<Option<Arc<Update>>>,
+    public_update: std::sync::Mutex<Option<PackedUpdate>>,
 }
 
 impl EnrollmentQueue {
@@ -85,14 +88,17 @@ impl EnrollmentQueue {
         })
     }
 
-    fn get_update(&self, directory: &Directory, held_version: u64, scope: Scope) -> Arc<Update> {
-        let create_update = || Arc::new(directory.create_update(held_version, scope));
+    fn get_update(&self, directory: &Directory, held_version: u64, scope: Scope) -> PackedUpdate {
+        let create_update = || PackedUpdate::pack(directory.create_update(held_version, scope));
         if held_version > 0 || scope != Scope::Public {
             return create_update();
         }
         let mut cached = self.public_update.lock().unwrap_or_else(PoisonError::into_inner);
-        cached.take_if(|update| update.head != *directory.head());
-        cached.get_or_insert_with(create_update).clone()
+        // A revocation changes the head, and none of the public records.
+        cached.take_if(|update| update.head.public_hash != directory.head().public_hash);
+        let mut update = cached.get_or_insert_with(create_update).clone();
+        update.head = directory.head().clone();
+        update
     }
 
     async fn submit_request(

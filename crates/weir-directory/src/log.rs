@@ -21,6 +21,7 @@ pub struct LogBlock {
     pub key_index: u32,
     /// The next block has more of the same entry.
     pub is_continued: bool,
+    #[serde(with = "serde_bytes")]
     pub ciphertext: Vec<u8>,
 }
 

@@ -8,8 +8,10 @@ pub struct Record {
     pub kind: u16,
     /// A node that does not know `kind` must refuse the structure that holds the record.
     pub is_critical: bool,
+    #[serde(with = "serde_bytes")]
     pub key: Box<[u8]>,
     /// `None` is a tombstone.
+    #[serde(with = "serde_bytes")]
     pub value: Option<Box<[u8]>>,
 }
 

@@ -86,13 +86,14 @@ impl<T: fmt::Debug> fmt::Debug for Signed<T> {
 
 impl<T> Serialize for Signed<T> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        (&self.bytes, &self.signature).serialize(serializer)
+        (serde_bytes::Bytes::new(&self.bytes), &self.signature).serialize(serializer)
     }
 }
 
 impl<'de, T: Signable> Deserialize<'de> for Signed<T> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let (bytes, signature) = Deserialize::deserialize(deserializer)?;
-        Self::from_bytes(bytes, signature).ok_or_else(|| Error::custom("the signed bytes are malformed"))
+        let (bytes, signature): (serde_bytes::ByteBuf, _) = Deserialize::deserialize(deserializer)?;
+        Self::from_bytes(bytes.into_boxed_slice(), signature)
+            .ok_or_else(|| Error::custom("the signed bytes are malformed"))
     }
 }

@@ -4,7 +4,7 @@
 //! `Result<_, Refusal>`. A caller's credential travels in the `Authorization` header, so that the controller can
 //! check it before it reads a large body. A reply body may start with [`HEARTBEAT`] bytes.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
 use aws_lc_rs::digest::{SHA256, digest};
 use data_encoding::{BASE64, BASE64URL_NOPAD};
@@ -13,6 +13,8 @@ use weir_directory::{
     AdmissionError, KeyChain, LogBlock, LogPosition, Name, NodeReport, PublicKeys, SessionSummary, Signature, Signed,
     SignedCredential, UnixSeconds, Update, VerifyingKey,
 };
+
+use crate::PackedUpdate;
 
 /// [`EnrollRequest`] to [`Grant`].
 pub const ENROLL_PATH: &str = "/v3/enroll";
@@ -67,7 +69,7 @@ pub struct Grant {
     pub chain: KeyChain,
     pub controllers: Vec<String>,
     /// After an enrollment, the whole directory. After a client's renewal, what the client lacks of it.
-    pub directory: Option<Arc<Update>>,
+    pub directory: Option<PackedUpdate>,
     /// The encrypted refresh token of a device that has signed in, for its next [`RenewRequest`].
     pub sealed_session: Option<Vec<u8>>,
 }

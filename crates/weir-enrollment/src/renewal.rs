@@ -10,12 +10,11 @@ use tokio::{
 };
 use weir_directory::{
     Credential, Directory, DirectoryError, Identity, KeyChain, NodeKeys, Role, StateDirectory, StoreError, UnixSeconds,
-    Update,
 };
 use weir_transport::Dialer;
 
 use crate::{
-    Client, Error,
+    Client, Error, PackedUpdate,
     api::{Grant, RENEW_PATH, RenewRequest},
     get_unix_seconds,
 };
@@ -176,7 +175,7 @@ pub(crate) fn add_fallback_addresses(grant: &mut Grant, previous: &[String], rep
 struct Renewal {
     state_directory: StateDirectory,
     identity: Identity,
-    directory: Option<Update>,
+    directory: Option<PackedUpdate>,
     sealed_session: Option<Vec<u8>>,
     received_at: UnixSeconds,
 }
@@ -187,7 +186,7 @@ impl Renewal {
         Self {
             state_directory: state_directory.clone(),
             identity: Identity { keys, signed_credential, chain, controllers },
-            directory: directory.map(Arc::unwrap_or_clone),
+            directory,
             sealed_session,
             received_at: get_unix_seconds(),
         }
@@ -252,7 +251,8 @@ fn save_identity_files(renewal: Renewal) -> Result<Identity, Error> {
         // A cached directory that fails to load is damaged, or belongs to a replaced identity's network or role.
         let (cached, root) =
             (state_directory.load_directory(&identity).ok().flatten(), KeyChain::new(identity.chain.root()));
-        match Directory::apply_update(cached.as_ref(), &root, identity.credential().role.into(), update) {
+        let scope = identity.credential().role.into();
+        match update.unpack().and_then(|update| Directory::apply_update(cached.as_ref(), &root, scope, update)) {
             Ok(directory) => state_directory.save_directory(&directory)?,
             Err(DirectoryError::NotNewer { .. }) => {}
             Err(error) if cached.is_none() => return Err(error.into()),

@@ -69,8 +69,11 @@ async fn reply_that_keeps_arriving_outlasts_the_timeout() {
     let network = Network::start().await;
     let identity = network.add_node("ada").await.identity;
     let (listener, timeout) = (TcpListener::bind(reserve_address()).await.unwrap(), Duration::from_secs(3));
-    let services: String =
-        (0..4000).map(|index| format!("[[service]]\nname = '{index:064}'\nsite = 'york'\nport = 1\n")).collect();
+    // The reply is compressed, so the names are hashes.
+    let create_name =
+        |index: u32| data_encoding::HEXLOWER.encode(&weir_enrollment::Token::hash_secret(&index.to_le_bytes()));
+    let format_service = |index| format!("[[service]]\nname = '{}'\nsite = 'york'\nport = 1\n", create_name(index));
+    let services: String = (0..8000).map(format_service).collect();
     network.apply_topology(&format!("{TOPOLOGY}{services}")).await.unwrap();
     let client = Client {
         dialer: &create_dialer(),
