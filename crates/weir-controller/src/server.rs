@@ -10,7 +10,7 @@ use http_body_util::{BodyExt, Limited};
 use hyper::{
     Response, StatusCode,
     body::Bytes,
-    header::{AUTHORIZATION, CONNECTION, HeaderValue, USER_AGENT},
+    header::{AUTHORIZATION, USER_AGENT},
 };
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::{
@@ -41,7 +41,7 @@ use crate::{
     enrollment_queue::{CredentialRequest, EnrollmentQueue},
     error::{Error, refuse_input},
     freshness::CheckSchedule,
-    http_connection::{Request, serve_request, serve_requests},
+    http_connection::{Request, close_after, serve_requests},
     maintenance::Maintenance,
     metrics::Metrics,
     oidc::Logins,
@@ -158,7 +158,7 @@ struct Shared {
     report_writes: Semaphore,
 }
 
-/// One connection, which carries one request.
+/// One connection.
 struct Caller<'a> {
     shared: &'a Shared,
     controller: &'a Controller,
@@ -198,12 +198,12 @@ async fn serve_json_connection(shared: Arc<Shared>, stream: HttpsStream, permit:
         shared.metrics.requests.get_or_create(&[("endpoint", endpoint), ("result", label)]).inc();
         // An import is one request for each user.
         if endpoint != "scim" || label != "ok" || opened_at.elapsed() >= ADMIN_TIMEOUT {
-            response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+            close_after(&mut response);
         }
         *start = get_start();
         response
     };
-    if let Err(error) = serve_requests(stream, answer_request).await {
+    if let Err(error) = serve_requests(stream, |request| (false, answer_request(request))).await {
         tracing::debug!(event = "connection_failed", %error);
     }
 }
@@ -216,7 +216,7 @@ async fn serve_connection(shared: &Shared, incoming: Incoming, permit: Handshake
     drop(snapshot);
     let caller = &Caller { shared, controller, tls_key, address, permit, start_version };
     let answer_request = |request: Request| (has_heartbeats(request.uri().path()), caller.route_request(request));
-    if let Err(error) = serve_request(stream, answer_request).await {
+    if let Err(error) = serve_requests(stream, answer_request).await {
         tracing::debug!(event = "connection_failed", %error);
     }
 }
@@ -280,6 +280,10 @@ impl Caller<'_> {
         self.shared.metrics.requests.get_or_create(&[("endpoint", endpoint), ("result", label)]).inc();
         let mut response = Response::new(Bytes::from(weir_directory::encode(&result)));
         *response.status_mut() = status;
+        // Only a relay's polls share a connection.
+        if endpoint != "poll" || result.is_err() {
+            close_after(&mut response);
+        }
         response
     }
 

@@ -1,6 +1,7 @@
 //! The messages between nodes and the controller.
 //!
-//! Each call is an HTTP POST inside mutual TLS. The request body is a postcard value, and the reply body is a postcard
+//! Each call is an HTTP POST inside mutual TLS, and only polls share a connection.
+//! The request body is a postcard value, and the reply body is a postcard
 //! `Result<_, Refusal>`. A caller's credential travels in the `Authorization` header, so that the controller can
 //! check it before it reads a large body. A reply body may start with [`HEARTBEAT`] bytes.
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use futures_util::{StreamExt, stream::FuturesUnordered};
+use futures_util::{FutureExt, StreamExt, future::Fuse, stream::FuturesUnordered};
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::{
     Request, Response,
@@ -33,6 +33,7 @@ const DIAL_STAGGER: Duration = Duration::from_millis(250);
 const HEARTBEAT_TIMEOUT: Duration = HEARTBEAT_INTERVAL.saturating_mul(3);
 const MAX_REPLY_SIZE: usize = 1 << 30;
 
+pub(crate) type Connection = HttpConnection<TlsStream<Socket>>;
 pub(crate) type BoxedError = Box<dyn std::error::Error + Send + Sync>;
 
 #[derive(Clone)]
@@ -114,7 +115,10 @@ impl<'a> Client<'a> {
             let wait_for_silence = async { while tokio::time::timeout(timeout, progress.notified()).await.is_ok() {} };
             let reply = tokio::select! {
                 biased;
-                reply = self.exchange_messages(stream, path, body.clone(), &record_progress) => reply,
+                reply = async {
+                    let mut connection = HttpConnection::new(stream).await?;
+                    self.exchange_messages(&mut connection, path, body.clone(), &record_progress).await
+                } => reply,
                 () = wait_for_silence => Err(format!("no reply within {timeout:?}").into()),
             };
             let next_error = match reply {
@@ -130,6 +134,24 @@ impl<'a> Client<'a> {
             }
             error = select_error(error, next_error);
         }
+    }
+
+    /// Opens a connection for [`Self::send_request_on`].
+    pub(crate) async fn open_connection(&self) -> Option<Connection> {
+        HttpConnection::new(self.connect_first(self.dialer, &self.addresses).await.ok()?.1).await.ok()
+    }
+
+    /// Returns `None` if the request fails, is refused, or has no whole reply within `timeout`.
+    pub(crate) async fn send_request_on<T: DeserializeOwned>(
+        &self,
+        connection: &mut Connection,
+        path: &str,
+        body: &(impl Serialize + Sync),
+        timeout: Duration,
+        record_progress: &(dyn Fn() + Sync),
+    ) -> Option<T> {
+        let reply = self.exchange_messages(connection, path, weir_directory::encode(body).into(), record_progress);
+        tokio::time::timeout(timeout, reply).await.ok()?.ok()?.ok()
     }
 
     /// Returns whether the controllers are those of the network of `identity`.
@@ -155,43 +177,59 @@ impl<'a> Client<'a> {
 
     async fn exchange_messages<T: DeserializeOwned>(
         &self,
-        stream: TlsStream<Socket>,
+        connection: &mut Connection,
         path: &str,
         body: Bytes,
         record_progress: &(dyn Fn() + Sync),
     ) -> Result<Result<T, Refusal>, BoxedError> {
         record_progress();
-        let mut request = Request::post(path).header(header::HOST, "controller").header(header::CONNECTION, "close");
+        let mut request = Request::post(path).header(header::HOST, "controller");
         request = request.header(header::USER_AGENT, format!("{USER_AGENT_PREFIX}{}", env!("CARGO_PKG_VERSION")));
         if let Some(authorization) = &self.authorization {
             request = request.header(header::AUTHORIZATION, authorization);
         }
         let request = request.body(Full::new(body))?;
-        let bytes = send_http_request(stream, request, |response| async {
-            let body = Limited::new(response.into_body(), MAX_REPLY_SIZE);
-            Ok(body.inspect_frame(|_| record_progress()).collect().await?.to_bytes())
-        })
-        .await?;
+        let bytes = connection
+            .send_request(request, |response| async {
+                let body = Limited::new(response.into_body(), MAX_REPLY_SIZE);
+                Ok(body.inspect_frame(|_| record_progress()).collect().await?.to_bytes())
+            })
+            .await?;
         let heartbeat_count = bytes.iter().take_while(|&&byte| byte == HEARTBEAT).count();
         weir_directory::decode(&bytes[heartbeat_count..])
             .ok_or("the reply is malformed; the controller may run another release".into())
     }
 }
 
-/// Sends the one request of a connection.
-pub(crate) async fn send_http_request<T, F: Future<Output = Result<T, BoxedError>>>(
-    stream: impl AsyncRead + AsyncWrite + Unpin,
-    request: Request<Full<Bytes>>,
-    read_response: impl FnOnce(Response<Incoming>) -> F,
-) -> Result<T, BoxedError> {
-    let (mut sender, connection) = http1::handshake(TokioIo::new(stream)).await?;
-    let read_reply = async move { read_response(sender.send_request(request).await?).await };
-    // An error of the connection also ends `read_reply`, and one that follows a complete reply does not matter.
-    let drive_connection = async {
-        let _ = connection.await;
-        std::future::pending().await
-    };
-    tokio::select! { result = read_reply => result, never = drive_connection => never }
+/// An HTTP/1.1 connection that makes progress only during a request, and closes when it is dropped.
+pub(crate) struct HttpConnection<Stream: AsyncRead + AsyncWrite + Unpin> {
+    sender: http1::SendRequest<Full<Bytes>>,
+    driver: Fuse<http1::Connection<TokioIo<Stream>, Full<Bytes>>>,
+}
+
+impl<Stream: AsyncRead + AsyncWrite + Unpin> HttpConnection<Stream> {
+    pub async fn new(stream: Stream) -> Result<Self, BoxedError> {
+        let (sender, driver) = http1::handshake(TokioIo::new(stream)).await?;
+        Ok(Self { sender, driver: driver.fuse() })
+    }
+
+    pub async fn send_request<T, F: Future<Output = Result<T, BoxedError>>>(
+        &mut self,
+        request: Request<Full<Bytes>>,
+        read_response: impl FnOnce(Response<Incoming>) -> F,
+    ) -> Result<T, BoxedError> {
+        let Self { sender, driver } = self;
+        let read_reply = async {
+            sender.ready().await?;
+            read_response(sender.send_request(request).await?).await
+        };
+        // An error of the connection also ends `read_reply`, and one that follows a complete reply does not matter.
+        let drive_connection = async {
+            let _ = driver.await;
+            std::future::pending().await
+        };
+        tokio::select! { result = read_reply => result, never = drive_connection => never }
+    }
 }
 
 async fn select_first_success<T>(

@@ -6,7 +6,7 @@ use std::{
 };
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
-use tokio::sync::Notify;
+use tokio::{sync::Notify, time::Instant};
 
 use weir_directory::{Directory, Identity, Scope, Update};
 use weir_transport::Dialer;
@@ -105,16 +105,36 @@ async fn poll_replica(
     activity: &Activity,
 ) -> Result<Option<Update>, Error> {
     let held = current.map(|directory| (directory.version(), directory.head().compute_digest()));
-    let (wait, mut upload) = (wait.min(MAX_POLL_WAIT), None);
-    let record_progress = || activity.progress.notify_one();
+    let (deadline, mut upload) = (Instant::now() + wait.min(MAX_POLL_WAIT), None);
+    let (record_progress, address) = (|| activity.progress.notify_one(), &client.addresses[0]);
+    // While entries follow each other, as in a roll-out, one connection carries them until the deadline.
+    let mut connection = None;
     loop {
         let held_log = if let Some(log) = log { Some(log.get_held_log().await) } else { None };
-        let request = PollRequest { held, log: held_log, upload, wait };
-        let (reply, address) =
-            client.send_observed_request(POLL_PATH, &request, wait + TRANSFER_TIMEOUT, &record_progress).await?;
+        let wait = deadline.saturating_duration_since(Instant::now());
+        let (request, timeout) = (PollRequest { held, log: held_log, upload, wait }, wait + TRANSFER_TIMEOUT);
+        let mut reply = None;
+        if let Some(connection) = &mut connection {
+            reply = client.send_request_on(connection, POLL_PATH, &request, timeout, &record_progress).await;
+        }
+        connection.take_if(|_| reply.is_none());
+        let reply = match reply {
+            Some(reply) => reply,
+            None => client.send_observed_request(POLL_PATH, &request, timeout, &record_progress).await?.0,
+        };
         let create_error = |reason: String| Error::RequestFailed { address: address.clone(), reason };
         let describe_log_error = |error| create_error(format!("cannot access the copy of the log: {error}"));
         upload = match (reply, current, log) {
+            (PollReply::Changes { update: None, blocks }, _, Some(log))
+                if !blocks.is_empty() && Instant::now() < deadline =>
+            {
+                log.start_append(blocks).await;
+                if connection.is_none() {
+                    let Some(opened) = client.open_connection().await else { return Ok(None) };
+                    connection = Some(opened);
+                }
+                None
+            }
             (PollReply::Changes { update, blocks }, ..) => {
                 if let Some(log) = log {
                     log.start_append(blocks).await;

@@ -19,7 +19,7 @@ use weir_transport::{Dialer, HandshakeError, Socket};
 
 use crate::{
     api::USER_AGENT_PREFIX,
-    client::{BoxedError, send_http_request},
+    client::{BoxedError, HttpConnection},
 };
 
 const MAX_RESPONSE_SIZE: usize = 1 << 20;
@@ -104,9 +104,14 @@ impl WebRequest<'_> {
             request = request.method(Method::POST).header(CONTENT_TYPE, "application/x-www-form-urlencoded");
         }
         let request = request.body(Full::new(self.form.unwrap_or_default().into()))?;
-        send_http_request(stream, request, |response| async {
-            Ok((response.status(), Limited::new(response.into_body(), MAX_RESPONSE_SIZE).collect().await?.to_bytes()))
-        })
-        .await
+        HttpConnection::new(stream)
+            .await?
+            .send_request(request, |response| async {
+                Ok((
+                    response.status(),
+                    Limited::new(response.into_body(), MAX_RESPONSE_SIZE).collect().await?.to_bytes(),
+                ))
+            })
+            .await
     }
 }

@@ -9,7 +9,10 @@ use tokio::{
 };
 
 use super::Transport;
-use crate::{controller::Controller, http_connection::serve_request};
+use crate::{
+    controller::Controller,
+    http_connection::{close_after, serve_requests},
+};
 
 const MAX_CONNECTION_COUNT: usize = 128;
 const CONNECTION_TIMEOUT: Duration = Duration::from_secs(120);
@@ -40,8 +43,12 @@ impl ConsoleListener {
             };
             let controller = controller.clone();
             connections.spawn(timeout(CONNECTION_TIMEOUT, async move {
-                let answer_request = |request| controller.answer_console_request(request, Transport::Loopback, || {});
-                _ = serve_request(stream, |request| (false, answer_request(request))).await;
+                let answer_request = async |request| {
+                    let mut response = controller.answer_console_request(request, Transport::Loopback, || {}).await;
+                    close_after(&mut response);
+                    response
+                };
+                _ = serve_requests(stream, |request| (false, answer_request(request))).await;
             }));
         }
     }
