@@ -20,6 +20,7 @@ pub mod link;
 pub mod ntlm;
 pub mod pac;
 pub mod record;
+pub mod scim_filter;
 pub mod snapshot;
 pub mod socks;
 pub mod staff_list;
@@ -52,6 +53,7 @@ pub const TARGETS: &[Target] = list_targets!(
     ntlm,
     pac,
     record,
+    scim_filter,
     snapshot,
     socks,
     json_api,

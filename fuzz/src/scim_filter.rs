@@ -2,7 +2,8 @@
 
 use weir_controller::scim::filter::{Filter, Operator, Path};
 
-const USER: &str = r#"{"userName":"Ada","active":true,"name":{"givenName":"A"},"emails":[{"type":"work","value":"a@b"}]}"#;
+const USER: &str =
+    r#"{"userName":"Ada","active":true,"name":{"givenName":"A"},"emails":[{"type":"work","value":"a@b"}]}"#;
 
 pub fn run_input(input: &[u8]) {
     let text = String::from_utf8_lossy(input);
