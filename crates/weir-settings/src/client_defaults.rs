@@ -5,8 +5,9 @@
 
 use std::{collections::BTreeMap, net::SocketAddr};
 
+use serde::de::Error;
 use toml::{Table, Value};
-use weir_directory::{Contents, Destination};
+use weir_directory::{Contents, Destination, normalize_host};
 
 use crate::{
     optional_address,
@@ -32,7 +33,7 @@ pub fn check_default(key: &str, value: &Value) -> Result<Vec<(Option<Destination
         "forwards" => value.try_into().map(|forwards: BTreeMap<Destination, SocketAddr>| {
             listeners.extend(forwards.into_iter().map(|(destination, address)| (Some(destination), address)))
         }),
-        "allowed_hosts" => parse_host_patterns(value).map(drop),
+        "allowed_hosts" => parse_host_patterns(value).and_then(|it| check_wildcards(&it).map_err(Error::custom)),
         "buffer_limit" => parse_size::<MIB, _>(value).map(drop),
         "idle_circuit_timeout" => parse_duration::<1000, _>(value).map(drop),
         "tun" | "standby_circuits" | "pacing" => value.try_into::<bool>().map(drop),
@@ -46,6 +47,18 @@ pub fn check_default(key: &str, value: &Value) -> Result<Vec<(Option<Destination
         Some((_, address)) => Err(format!("expected a loopback address with a port from {MIN_PORT}, found {address}")),
         None => Ok(listeners),
     }
+}
+
+/// A pattern such as `*.com` or `*example.com` would let a page on anyone's domain use every laptop's ports.
+fn check_wildcards(patterns: &[String]) -> Result<(), String> {
+    let is_unbounded = |pattern: &&String| {
+        normalize_host(pattern).rsplit_once('*').is_some_and(|(_, suffix)| suffix.matches('.').count() < 2)
+    };
+    patterns.iter().find(is_unbounded).map_or(Ok(()), |pattern| {
+        Err(format!(
+            "{pattern:?} matches anyone's domain; expected a domain after the wildcard, as in \"*.corp.example\""
+        ))
+    })
 }
 
 /// Leaves out what this release does not accept, such as a later release's key.
@@ -65,6 +78,7 @@ mod tests {
             ("tun", "false"),
             ("allow_remote", "true"),
             ("allow_other_users", "true"),
+            ("allowed_hosts", "['*']"),
             ("later_key", "1"),
             ("socks", "'0.0.0.0:1080'"),
             ("forwards", "{ ssh = '192.0.2.1:2222' }"),

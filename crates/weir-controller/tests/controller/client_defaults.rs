@@ -41,6 +41,10 @@ async fn invalid_or_unsafe_default_is_refused_with_its_line() {
         ("buffer_limit = '1KiB'", "client.buffer_limit: expected a size from 1 MiB"),
         ("idle_circuit_timeout = 5", "client.idle_circuit_timeout: expected a duration"),
         ("allowed_hosts = ['https://a.example']", "client.allowed_hosts: \"https://a.example\" is not a host"),
+        ("allowed_hosts = ['*-a.b.example', '*']", "client.allowed_hosts: \"*\" matches anyone's domain"),
+        ("allowed_hosts = ['*.b.example', '*.com.']", "client.allowed_hosts: \"*.com.\" matches anyone's domain"),
+        ("allowed_hosts = ['*b.example']", "client.allowed_hosts: \"*b.example\" matches anyone's domain"),
+        ("allowed_hosts = ['a.b.example.*']", "client.allowed_hosts: \"a.b.example.*\" matches anyone's domain"),
         ("tun = 'no'", "client.tun: invalid type"),
     ] {
         let error = network.apply_topology(&format!("{TOPOLOGY}[client]\n{lines}")).await.unwrap_err();
