@@ -4,6 +4,7 @@ use std::{collections::BTreeSet, fs, sync::Arc};
 
 use serde_json::{Value, json};
 use tokio::net::TcpStream;
+use weir_controller::OidcConfig;
 use weir_directory::{
     AdmissionError,
     access::{AccessBatch, AccessEntry, AccessEvent, Accessor, StreamAccess},
@@ -88,6 +89,20 @@ async fn every_address_needs_a_session_which_a_logout_or_the_tokens_revocation_e
 }
 
 #[tokio::test]
+async fn revocation_of_a_device_says_whether_it_can_sign_in_again() {
+    let oidc = OidcConfig { issuer: "https://provider.test".into(), client_id: "weir".into(), ..OidcConfig::default() };
+    let network =
+        Network::start_with(1, |config| (config.console_listen, config.oidc) = (Some(reserve_address()), Some(oidc)))
+            .await;
+    network.add_node("ada --group field").await;
+    let (client, target) = (log_in(&network, "help-desk").await, "people/ada/revocation?device=default");
+    assert!(client.fetch_page(target).await.body.contains("it needs a new token to return"));
+    network.run_admin("link ada subject-1").await.unwrap();
+    let body = client.fetch_page(target).await.body;
+    assert!(body.contains("it can sign in again") && !body.contains("new token"), "{body}");
+}
+
+#[tokio::test]
 async fn revocation_needs_the_role_the_forms_key_and_the_consoles_origin() {
     let network = start_network(None).await;
     let (mut relay, ada) = (network.add_node("relay-0").await, network.add_node("ada --group field").await);
@@ -116,7 +131,7 @@ async fn revocation_needs_the_role_the_forms_key_and_the_consoles_origin() {
 
     // The relay does not poll, so the page warns that no relay holds the change.
     let response = owner.send_request(line, "Origin: http://controller.test\r\n", &format!("{key}&device=phone")).await;
-    assert!(response.body.contains("No relay has saved the revocation"), "{response:?}");
+    assert!(response.body.contains("Fewer than half of the relays have saved the revocation"), "{response:?}");
     relay.synchronize_directory().await;
     assert_eq!([&ada, &phone].map(|node| relay.admit_node(node)), [Ok(()), Err(AdmissionError::Revoked)]);
     owner.send_request(line, "Sec-Fetch-Site: same-origin\r\n", &key).await;

@@ -16,7 +16,8 @@ use crate::{
 };
 
 const ONLINE: &str = "online";
-const STATES: [&str; 7] = [ONLINE, "enrolled", "invited", "token-expired", "expired", "unknown", "revoked"];
+const STATES: [&str; 8] =
+    [ONLINE, "enrolled", "invited", "not-invited", "token-expired", "expired", "unknown", "revoked"];
 
 impl View<'_> {
     pub(super) async fn render_people(&self) -> Result<Page, Error> {

@@ -119,10 +119,16 @@ impl View<'_> {
     pub(super) fn render_revocation(&self, name: Name) -> Result<Page, Error> {
         let device: Option<Name> = self.parameters.parse_value("device")?;
         self.check_revocation(&name, device.clone())?;
+        let can_sign_in = self.snapshot.get_account(&name).is_some_and(|account| account.get_subject().is_some());
         let (title, effect) = match &device {
             Some(device) => (
                 format!("Revoke the device {device} of {name}?"),
-                "Its open streams end, and it needs a new token to return. The person's other devices keep working.",
+                if can_sign_in {
+                    "Its open streams end, but it can sign in again. If it is lost, also end the person's sessions at \
+                     the identity provider. The person's other devices keep working."
+                } else {
+                    "Its open streams end, and it needs a new token to return. The person's other devices keep working."
+                },
             ),
             None => (
                 format!("Revoke {name}?"),
@@ -148,8 +154,8 @@ impl View<'_> {
         if self.execute_request(request).await?.is_replicated {
             return Ok(Reply::Redirect { location: route.format_path(), cookie: None });
         }
-        let message = "No relay has saved the revocation yet, so open streams may continue, and the loss of the \
-                       database could undo it.";
+        let message = "Fewer than half of the relays have saved the revocation, so open streams may continue, and the \
+                       loss of the database could undo it.";
         let body = html! { (render_notice(Tone::Warning, html! { (message) })) p { (render_link(&route, name)) } };
         Ok(Reply::Page(Page::new(Route::People, "Revoked", body)))
     }
