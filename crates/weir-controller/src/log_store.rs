@@ -30,9 +30,10 @@ pub(crate) struct StoreStatus {
 }
 
 pub(crate) async fn load_status(connection: &mut AnyConnection) -> Result<StoreStatus, Error> {
-    let statement = "SELECT heartbeat_count, replicated_version, requested_delay, last.* FROM network \
-                     LEFT JOIN (SELECT sequence, hash, is_served FROM log_blocks ORDER BY sequence DESC LIMIT 1) \
-                     AS last ON 1 = 1";
+    // It locks the two tables in the order in which the restoration of a dump does, which would otherwise deadlock.
+    let statement = "WITH last AS (SELECT sequence, hash, is_served FROM log_blocks ORDER BY sequence DESC LIMIT 1) \
+                     SELECT heartbeat_count, replicated_version, requested_delay, last.* \
+                     FROM network LEFT JOIN last ON 1 = 1";
     let row = sqlx::query(statement).fetch_one(connection).await?;
     let position = match row.try_get::<Option<i64>, _>("sequence")? {
         Some(_) => LogPosition { sequence: get_unsigned(&row, "sequence")?, hash: get_encoded(&row, "hash")? },
