@@ -127,6 +127,8 @@ pub(crate) struct ProviderLink {
     pub scim_groups: Vec<u64>,
     /// The account's `revocation_version` when the provider deactivated it. The provider can undo only that one.
     pub deactivation_version: u64,
+    /// The start of the period whose limit on removals has counted the technician.
+    pub removal_period: UnixSeconds,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -234,6 +236,12 @@ impl Account {
         self.provider.as_ref()?.subject.as_deref()
     }
 
+    /// Returns whether only a deactivation by the identity provider keeps the account revoked.
+    pub fn is_deactivated(&self) -> bool {
+        let version = self.provider.as_ref().map_or(0, |link| link.deactivation_version);
+        self.is_revoked && version > 0 && version == self.revocation_version
+    }
+
     pub fn get_scim_id(&self) -> Option<u64> {
         self.provider.as_ref()?.scim_id
     }
@@ -312,10 +320,13 @@ pub(crate) fn list_changed_names(before: &Accounts, after: &Accounts) -> Vec<Nam
     before.diff(after).map(get_name).collect()
 }
 
-/// Converts a provider's name: each run of characters that a name cannot have becomes a hyphen, except at either end.
+/// Converts the name of a provider's group: each run of spaces and punctuation that a name cannot have becomes a hyphen.
+/// Nothing else is dropped, since `non-IT` in another script would otherwise be `it`.
 pub(crate) fn convert_to_name(text: &str) -> Option<Name> {
-    let parts = text.split(|character: char| !character.is_ascii_alphanumeric() && !"-_.@+'".contains(character));
-    parts.filter(|part| !part.is_empty()).collect::<Vec<_>>().join("-").parse().ok()
+    let is_separator = |it: char| it.is_ascii() && !it.is_ascii_alphanumeric() && !"-_.@+'".contains(it);
+    let mut characters: Vec<_> = text.trim().chars().map(|it| if is_separator(it) { ' ' } else { it }).collect();
+    characters.dedup_by(|next, previous| [*next, *previous] == [' '; 2]);
+    String::from_iter(characters).replace(' ', "-").parse().ok()
 }
 
 /// Returns `name`, with the lowest numeric suffix that avoids `is_taken` if it needs one.

@@ -131,6 +131,10 @@ impl Transaction<'_> {
         // A retired key may be stolen, so its signature counts only where the directory confirms the keys.
         let is_confirmed = *role != Role::Client
             || self.contents.has_record(&self.key_file.derive_record_key(), name, *generation, keys);
+        // A credential does not say whether the provider must confirm its renewal. An earlier release's needs none.
+        if self.config.oidc.is_some() && !is_confirmed {
+            return Err(Refusal::EnrollmentLost);
+        }
         if signed.key_index < self.authority.oldest_key_index && !is_confirmed {
             return Err(AdmissionError::RetiredKey.into());
         }

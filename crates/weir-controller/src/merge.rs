@@ -13,7 +13,7 @@ use std::{
 use weir_directory::{Connector, Contents, Directory, GroupId, Name, Relay, Table};
 
 use crate::{
-    account::{Account, Accounts, Grant, Invitation, Kind, UNKNOWN_GROUPS, list_changed_names},
+    account::{Account, Accounts, Grant, Invitation, Kind, ProviderLink, UNKNOWN_GROUPS, list_changed_names},
     branch::Branch,
     entry::{Import, Marks, Recovery},
     reconciliation::reconcile_accounts,
@@ -270,6 +270,7 @@ fn join_accounts(shared: Option<&Account>, sides: [&Account; 2]) -> Account {
         devices: Vec::new(),
         invitations: Vec::new(),
         revocation_version: sides[0].revocation_version.max(sides[1].revocation_version),
+        provider: join_provider_links(shared, sides, later),
         ..later.clone()
     };
     for index in [0, 1].into_iter().filter(|index| !has_revoked[1 - index] && sides[*index].kind == later.kind) {
@@ -294,6 +295,9 @@ fn join_accounts(shared: Option<&Account>, sides: [&Account; 2]) -> Account {
             Invitation { groups, ..token.clone() }
         }));
     }
+    for side in sides.into_iter().filter(|side| side.get_subject() != account.get_subject()).collect::<Vec<_>>() {
+        account.devices.retain(|device| !device.is_signed_in || side.find_device(device.generation).is_none());
+    }
     account.devices.sort_by_key(|device| (device.name.clone(), Reverse(device.generation)));
     account.devices.dedup_by_key(|device| device.name.clone());
     account.invitations.sort_by_key(|it| {
@@ -304,10 +308,48 @@ fn join_accounts(shared: Option<&Account>, sides: [&Account; 2]) -> Account {
         let (groups, version) = select_later(|it| it.get_group_setting().1).get_group_setting();
         account.set_groups(groups.to_vec(), version);
     }
+    // SCIM changes one membership at a time, so a later change says nothing about the others.
+    if account.get_scim_id().is_some() {
+        account.groups = join_sets(&shared.groups, sides.map(|side| &side.groups[..]));
+    }
     account.is_revoked = account.devices.is_empty()
         && account.invitations.is_empty()
         && (has_revoked.contains(&true) || sides.iter().any(|side| side.is_revoked));
     account
+}
+
+/// Where both sides have changed the subject or the SCIM user, a removal counts, and otherwise that of `later`.
+fn join_provider_links(shared: &Account, sides: [&Account; 2], later: &Account) -> Option<Box<ProviderLink>> {
+    fn join_options<T: PartialEq>([shared, first, second, later]: [Option<T>; 4]) -> Option<T> {
+        match () {
+            () if first == shared => second,
+            () if second == shared => first,
+            () => first.and(second).and(later),
+        }
+    }
+    sides.iter().find(|side| side.provider.is_some())?;
+    let links = [shared, sides[0], sides[1], later].map(|it| it.provider.as_deref().cloned().unwrap_or_default());
+    let [base, first, second, _] = &links;
+    let scim_id = join_options(links.each_ref().map(|it| it.scim_id));
+    let scim_groups = join_sets(&base.scim_groups, [&first.scim_groups, &second.scim_groups]);
+    let is_revoked_by_admin = sides.iter().any(|side| side.is_revoked && !side.is_deactivated());
+    Some(Box::new(ProviderLink {
+        subject: join_options(links.each_ref().map(|it| it.subject.clone())),
+        scim_id,
+        scim_groups: scim_id.map(|_| scim_groups).unwrap_or_default(),
+        deactivation_version: if is_revoked_by_admin {
+            0
+        } else {
+            first.deactivation_version.max(second.deactivation_version)
+        },
+        removal_period: first.removal_period.max(second.removal_period),
+    }))
+}
+
+/// Returns what either side has added, and what neither has removed, in order.
+fn join_sets<T: Ord + Copy>(shared: &[T], sides: [&[T]; 2]) -> Vec<T> {
+    let is_kept = |it: &T| !shared.contains(it) || sides.iter().all(|side| side.contains(it));
+    Vec::from_iter(sides.into_iter().flatten().copied().filter(is_kept).collect::<BTreeSet<_>>())
 }
 
 /// Returns whether `merged` lacks something that `side` has changed since `shared`.
@@ -317,6 +359,7 @@ fn has_dropped_change(shared: Option<&Account>, side: &Account, merged: &Account
     };
     let is_dropped = |is_present: &dyn Fn(&Account) -> bool| !is_present(merged) && !shared.is_some_and(is_present);
     (side.groups_version > shared.map_or(0, |it| it.groups_version) && side.groups != merged.groups)
+        || (side.get_subject() != merged.get_subject() && side.get_subject() != shared.and_then(Account::get_subject))
         || side.devices.iter().any(|device| is_dropped(&|it| it.find_device(device.generation).is_some()))
         || side.grants.iter().any(|grant| is_dropped(&|it| it.grants.contains(grant)))
         || side

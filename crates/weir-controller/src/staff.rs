@@ -61,6 +61,8 @@ struct Plan<'a> {
     joiners: Vec<(TokenRequest<'a>, &'a [GroupId])>,
     regrouped: Vec<&'a Invitee>,
     leavers: Vec<Name>,
+    /// How many listed technicians are neither revoked nor managed by SCIM.
+    active_count: usize,
     /// How many joiners and regrouped technicians gain a group.
     grant_count: usize,
     /// Every technician who is not revoked is a joiner.
@@ -79,16 +81,16 @@ impl Transaction<'_> {
             let describe_kind = || format!("{:?} is {}, not a technician", invitee.name, kind.get_noun_phrase());
             (kind != Kind::Technician).then(describe_kind)
         })?;
-        if staff.is_empty() {
-            let message = "the list has no active technician, which would revoke everyone; `revoke` ends single names";
-            return Err(refuse_input(None, message));
-        }
         if staff.len() > 1 && staff.iter().all(|(_, _, groups)| groups.is_empty()) {
             let message =
                 format!("none of the {} technicians has a group, which would end everyone's access", staff.len());
             return Err(refuse_input(None, message));
         }
         let plan = self.plan_sync(&staff, request.allow_reinstatement);
+        if staff.is_empty() || (plan.active_count == 0 && !plan.leavers.is_empty()) {
+            let message = "the list has no active technician, which would revoke everyone; `revoke` ends single names";
+            return Err(refuse_input(None, message));
+        }
         if !is_approved(&plan.reply.changes) {
             return Ok(plan.reply);
         }
@@ -131,6 +133,7 @@ impl Transaction<'_> {
                 plan.reply.revoked.push(name.clone());
                 continue;
             }
+            plan.active_count += 1;
             let differs = |other: &[GroupId]| other != groups && describe_groups(other) != describe_groups(groups);
             let before = match account.filter(|account| !self.needs_token(account)) {
                 None => {

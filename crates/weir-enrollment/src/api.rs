@@ -254,7 +254,9 @@ pub enum Refusal {
     /// An admin's request overlaps one that may be later. The caller sends it again.
     #[error("other commands changed the same names while this one ran; repeat it")]
     Superseded,
-    #[error("the controller has no record of this device, since a restoration lost it; enroll again with a new token")]
+    #[error(
+        "the controller has no record of this device, since a restoration lost it; sign in, or enroll with a new token"
+    )]
     EnrollmentLost,
     /// The admin's role does not allow the request.
     #[error("{0}")]

@@ -9,7 +9,7 @@ use crate::{
     account::{Account, Kind, Subject, find_free_name},
     enrollment::NewDevice,
     error::refuse_input,
-    identities::{Invitee, check_group_count, join_names},
+    identities::{GroupNames, Invitee, check_group_count, join_names},
     invitation::MAX_DEVICE_COUNT,
     scim_resources::{IndexKey, ResourceKind},
     transaction::Transaction,
@@ -147,7 +147,7 @@ impl Transaction<'_> {
                 self.base.scim.find_ids(ResourceKind::User, IndexKey::ExternalId(subject.id.as_str().into())).next()?;
             let name = self.base.scim.get_resource(ResourceKind::User, id)?.name.clone()?;
             self.get_account(&name)
-                .filter(|it| it.get_scim_id() == Some(id) && it.get_subject().is_none())
+                .filter(|it| it.get_scim_id() == Some(id) && (it.get_subject().is_none() || it.is_revoked))
                 .map(|_| name)
         })
     }
@@ -177,11 +177,20 @@ impl Transaction<'_> {
         Ok((name, Account::new(Kind::Technician)))
     }
 
-    /// Returns the groups that `account` gets from `confirmation`, unless it has them or SCIM manages them.
+    /// Returns the groups that `account` gets from `confirmation`, unless it has them.
     fn select_groups(&self, account: &Account, confirmation: &Confirmation) -> Result<Option<Vec<Name>>, Refusal> {
-        let Some(mut names) = confirmation.groups.clone().filter(|_| account.get_scim_id().is_none()) else {
-            return Ok(None);
-        };
+        let Some(mut names) = confirmation.groups.clone() else { return Ok(None) };
+        if let Some(link) = account.provider.as_ref().filter(|link| link.scim_id.is_some()) {
+            // SCIM decides its own groups. A claim only keeps one that the account had before.
+            let (scim, held) =
+                (&self.base.scim, GroupNames::new(&self.contents).get_names(account.get_intended_groups()));
+            let find_group =
+                |name: &Name| scim.find_ids(ResourceKind::Group, IndexKey::TopologyGroup(name.clone())).next();
+            names.retain(|name| find_group(name).is_none() || held.contains(name));
+            names.extend(
+                held.into_iter().filter(|name| find_group(name).is_some_and(|id| link.scim_groups.contains(&id))),
+            );
+        }
         names.retain(|name| self.contents.groups.get(name.as_str()).is_some());
         names.sort_unstable();
         names.dedup();

@@ -123,7 +123,9 @@ impl Provider {
             _ => describe_cause(&format!("is malformed: {error}")),
         })?;
         let has_several_audiences = claims.get("aud").and_then(Value::as_array).is_some_and(|list| list.len() > 1);
-        if claims.get("azp").map_or(has_several_audiences, |party| *party != *self.config.client_id) {
+        if !claims["iss"].is_string() {
+            Err(describe_cause("has another issuer than controller.oidc.issuer"))
+        } else if claims.get("azp").map_or(has_several_audiences, |party| *party != *self.config.client_id) {
             Err(describe_cause("has another authorized party than controller.oidc.client_id"))
         } else if nonce.is_some_and(|nonce| claims.get("nonce").is_none_or(|claim| claim != nonce)) {
             Err(describe_cause("has another nonce than this login"))

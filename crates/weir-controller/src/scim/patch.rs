@@ -28,12 +28,15 @@ pub(super) struct Edit<'a> {
     pub attributes: Value,
     /// Whether each of these users is a member afterwards.
     pub members: BTreeMap<u64, bool>,
+    /// No user outside `members` is a member afterwards.
+    pub has_all_members: bool,
 }
 
 impl<'a> Edit<'a> {
     /// For the whole resource `body`.
     pub fn from_resource(resources: &'a Resources, kind: ResourceKind, id: u64, body: &Value) -> Result<Self, Failure> {
-        let mut edit = Self { resources, kind, id, attributes: json!({}), members: BTreeMap::new() };
+        let mut edit =
+            Self { resources, kind, id, attributes: json!({}), members: BTreeMap::new(), has_all_members: true };
         edit.remove_members(|_| true);
         edit.apply_object(Operation::Replace, body, true)?;
         edit.finish("invalidValue")
@@ -47,7 +50,7 @@ impl<'a> Edit<'a> {
         attributes: Value,
         body: &Value,
     ) -> Result<Self, Failure> {
-        let mut edit = Self { resources, kind, id, attributes, members: BTreeMap::new() };
+        let mut edit = Self { resources, kind, id, attributes, members: BTreeMap::new(), has_all_members: false };
         let refuse_syntax = |detail| Failure::create_bad_request("invalidSyntax", detail);
         let operations = get_member(body, "Operations").and_then(Value::as_array).filter(|list| !list.is_empty());
         for element in operations.ok_or(refuse_syntax("the body has no Operations"))? {
@@ -180,6 +183,7 @@ impl<'a> Edit<'a> {
             // Entra ID's removal lists its members in `value`.
             None if operation == Operation::Replace || (operation == Operation::Remove && value.is_null()) => {
                 self.remove_members(|_| true);
+                self.has_all_members = true;
             }
             None => {}
         }

@@ -9,9 +9,7 @@ use weir_enrollment::api::Refusal;
 
 use super::{failure::Failure, patch::Edit};
 use crate::{
-    account::{
-        Account, Kind, ProviderLink, Subject, UNKNOWN_GROUPS, convert_to_name, find_free_name, list_changed_names,
-    },
+    account::{Account, Kind, Subject, UNKNOWN_GROUPS, convert_to_name, find_free_name, list_changed_names},
     entry::Removals,
     identities::{GroupNames, join_names},
     scim_resources::{IndexKey, Resource, ResourceKind},
@@ -63,8 +61,8 @@ impl Transaction<'_> {
         Ok(())
     }
 
-    /// Returns how many technicians with a device or a group this write has revoked, or taken a group or a device from.
-    pub(super) fn count_removals(&self) -> usize {
+    /// Lists the technicians with a device or a group whom this write has revoked, or taken a group or a device from.
+    pub(super) fn list_removals(&self) -> Vec<Name> {
         let is_removal = |name: &Name| {
             let (before, after) = (self.base.get_account(name).filter(|it| !it.is_revoked)?, self.get_account(name)?);
             let groups = before.get_intended_groups();
@@ -74,21 +72,26 @@ impl Transaction<'_> {
                     || groups.iter().any(|group| !after.get_intended_groups().contains(group)),
             )
         };
-        list_changed_names(&self.base.accounts, &self.accounts)
-            .iter()
-            .filter(|name| is_removal(name) == Some(true))
-            .count()
+        let mut names = list_changed_names(&self.base.accounts, &self.accounts);
+        names.retain(|name| is_removal(name) == Some(true));
+        names
     }
 
-    /// Counts `count` removals against the limit of the period.
-    pub(super) fn record_removals(&mut self, count: usize) -> Result<(), Failure> {
+    /// Counts each of `names` against the limit of the period, unless it has counted in that period.
+    pub(super) fn record_removals(&mut self, names: &[Name]) -> Result<(), Failure> {
         let mut removals = self.marks.removals.clone();
         if self.now >= removals.started_at + REMOVAL_PERIOD_SECONDS {
             removals = Removals { started_at: self.now, ..Removals::default() };
         }
+        let mut count = 0;
+        for name in names {
+            let link = self.get_account_mut(name).provider.get_or_insert_default();
+            count +=
+                usize::from(std::mem::replace(&mut link.removal_period, removals.started_at) != removals.started_at);
+        }
         // The users whom the period has deactivated still count, so the limit does not fall as it is used.
         let limit = compute_default_limit(self.base.scim.active_user_count + removals.count).max(removals.allowance);
-        if removals.count + count > limit {
+        if count > 0 && removals.count + count > limit {
             let (previous_count, total) = (removals.count, removals.count + count);
             let detail = format!(
                 "the request would take access from {count} technicians after {previous_count} within a day, and the limit \
@@ -136,12 +139,20 @@ impl Transaction<'_> {
             (None, Some(attributes)) => self.select_account(attributes)?,
             (None, None) => return Ok((None, false)),
         };
-        let link = account.provider.get_or_insert_default();
-        link.scim_id = Some(id);
-        account.is_revoked &= !(is_active && link.deactivation_version == account.revocation_version.max(1));
-        let external_id = attributes.and_then(|it| it["externalId"].as_str());
-        let has_new_subject = previous.is_some_and(|it| it.parse_attributes()["externalId"].as_str() != external_id)
-            && account.get_subject().is_some_and(|subject| Some(&*subject.id) != external_id);
+        account.provider.get_or_insert_default().scim_id = Some(id);
+        let is_revoked_by_admin = account.is_revoked && !account.is_deactivated();
+        account.is_revoked &= is_revoked_by_admin || !is_active;
+        let old_attributes = previous.map(Resource::parse_attributes).unwrap_or_default();
+        let external_id = attributes.unwrap_or(&old_attributes)["externalId"].as_str();
+        // A revoked account keeps its subject, which could otherwise create another account by signing in.
+        let has_new_subject = previous.is_some()
+            && old_attributes["externalId"].as_str() != external_id
+            && account.get_subject().is_some_and(|subject| Some(&*subject.id) != external_id)
+            && !is_revoked_by_admin;
+        if attributes.is_none() && account.get_subject().is_none() {
+            let subject = self.create_subject(external_id).filter(|it| !self.base.subjects.contains_key(it));
+            account.provider.get_or_insert_default().subject = subject.map(Arc::new);
+        }
         if has_new_subject {
             self.replace_subject(&name, account, None);
         } else if self.get_account(&name) != Some(&account) {
@@ -153,21 +164,29 @@ impl Transaction<'_> {
             self.revoke(&name, false)?;
         }
         if is_deactivated || attributes.is_none() {
-            let account = Arc::make_mut(self.accounts.get_mut(&name).expect("the account has just been stored"));
+            let version = self.entry.version;
+            let account = self.get_account_mut(&name);
             if !account.is_revoked {
-                account.revoke(self.entry.version);
+                account.revoke(version);
             }
             let link = account.provider.get_or_insert_default();
             if is_deactivated {
                 link.deactivation_version = account.revocation_version;
             }
-            // Whoever gets the name next starts without groups.
             if attributes.is_none() {
-                **link = ProviderLink { deactivation_version: link.deactivation_version, ..ProviderLink::default() };
-                account.set_groups(Vec::new(), self.entry.version);
+                (link.scim_id, link.scim_groups) = Default::default();
+                account.set_groups(Vec::new(), version);
             }
         }
         Ok((Some(name), is_active))
+    }
+
+    fn get_account_mut(&mut self, name: &Name) -> &mut Account {
+        Arc::make_mut(self.accounts.get_mut(name).expect("this write has stored the account"))
+    }
+
+    fn create_subject(&self, external_id: Option<&str>) -> Option<Subject> {
+        Some(Subject { id: external_id?.into(), issuer: self.config.oidc.as_ref()?.issuer.clone() })
     }
 
     fn find_user_account(&self, id: u64) -> Option<(Name, Account)> {
@@ -182,14 +201,15 @@ impl Transaction<'_> {
             let account = self.get_account(name).filter(|it| it.kind == Kind::Technician && it.get_scim_id().is_none());
             account.map(|account| (name.clone(), account.clone()))
         };
-        let subject = self.config.oidc.as_ref().zip(attributes["externalId"].as_str());
-        let subject = subject.map(|(oidc, id)| Subject { id: id.into(), issuer: oidc.issuer.clone() });
+        let subject = self.create_subject(attributes["externalId"].as_str());
         if let Some(found) = subject.and_then(|subject| find_unmanaged(self.base.subjects.get(&subject)?)) {
             return Ok(found);
         }
         let user_name = attributes["userName"].as_str().unwrap_or_default().trim();
         let exact_name = user_name.parse::<Name>().ok();
-        match exact_name.as_ref().and_then(find_unmanaged) {
+        // The name of a deleted user does not pass to another subject.
+        let is_available = |(_, it): &(Name, Account)| !it.is_deactivated() || it.get_subject().is_none();
+        match exact_name.as_ref().and_then(find_unmanaged).filter(is_available) {
             Some((name, account)) if account.get_subject().is_some() => Err(Failure::create_conflict(format!(
                 "the technician {name} signs in with a subject that differs from externalId; map externalId to the \
                  claim of controller.oidc.subject_claim, or run `weir admin link {name} --none`"
@@ -204,7 +224,9 @@ impl Transaction<'_> {
                     }
                     false => !self.is_name_free(name) || self.contents.users.get(name.as_str()).is_some(),
                 };
-                let name = exact_name.clone().or_else(|| convert_to_name(&format!("{user_name:.56}")));
+                let name = exact_name
+                    .clone()
+                    .or_else(|| convert_to_name(&format!("{user_name:.56}").replace(|it: char| !it.is_ascii(), " ")));
                 let name = find_free_name(
                     &name
                         .unwrap_or_else(|| format!("user-{}", self.entry.version).parse().expect("the text is a name")),
@@ -231,9 +253,16 @@ impl Transaction<'_> {
         if edit.is_none() || old_group != group {
             user_ids.extend(base.scim.iter_members(id));
         }
+        // A whole list also applies to the users who had the group before SCIM managed them.
+        let mut former_ids = BTreeSet::new();
+        if let Some(old_group) = old_group.filter(|_| edit.is_none_or(|edit| edit.has_all_members)) {
+            let holders = base.accounts.values().filter(|account| account.get_intended_groups().contains(&old_group));
+            former_ids.extend(holders.filter_map(|account| account.get_scim_id()).filter(|id| !user_ids.contains(id)));
+        }
         let group_names = GroupNames::new(base.contents());
-        for user_id in user_ids {
-            let is_member = edit.is_some_and(|edit| edit.members.get(&user_id) != Some(&false));
+        for &user_id in user_ids.iter().chain(&former_ids) {
+            let is_member =
+                edit.is_some_and(|edit| edit.members.get(&user_id) != Some(&false)) && !former_ids.contains(&user_id);
             self.set_membership(user_id, (id, is_member), [old_group, group.filter(|_| is_member)], &group_names)?;
         }
         Ok(name)

@@ -169,10 +169,13 @@ impl Controller {
         };
         match self.write(token.name.as_str(), WriteMode::Command, apply_change).await? {
             (Ok((id, has_changes, is_command)), snapshot) => {
-                if is_command {
-                    self.wait_for_quorum(&snapshot).await;
-                } else if has_changes {
+                // A request without an effect may repeat one that is not confirmed yet.
+                if has_changes && !is_command {
                     self.poll_contacts.wait_for_relay(snapshot.version()).await;
+                } else if !self.wait_for_quorum(&snapshot).await && !matches!(change, Change::Create(_)) {
+                    let detail =
+                        "the change is in force, but fewer than half of the relays have saved it; repeat the request";
+                    return Err(Failure::new(StatusCode::SERVICE_UNAVAILABLE, detail));
                 }
                 Ok((id, snapshot))
             }
@@ -210,12 +213,12 @@ impl Transaction<'_> {
             Change::Delete(id) => (get_resource(id).map(|_| id)?, None),
         };
         self.save_resource(kind, id, edit)?;
-        let removal_count = self.count_removals();
-        if removal_count > 0 {
-            self.record_removals(removal_count)?;
+        let removals = self.list_removals();
+        if !removals.is_empty() {
+            self.record_removals(&removals)?;
         }
         // Every relay gets such an entry at once. An import's other entries wake only a few.
-        if removal_count > 0 || self.contents != *self.base.contents() {
+        if !removals.is_empty() || self.contents != *self.base.contents() {
             self.entry.replies.push(Default::default());
         }
         Ok(id)

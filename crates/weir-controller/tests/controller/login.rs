@@ -9,7 +9,7 @@ use weir_directory::AdmissionError;
 use weir_enrollment::{api::Refusal, get_unix_seconds};
 
 use crate::{
-    merge::restore_and_recover,
+    merge::{restore_and_fork, restore_and_recover},
     staff::sync_rows,
     support::{
         provider::{Provider, generate_key},
@@ -32,6 +32,7 @@ async fn invalid_id_token_enrolls_nobody() {
     let now = get_unix_seconds();
     for (claims, expected_text) in [
         (json!({ "iss": "https://other.example" }), "another issuer"),
+        (json!({ "iss": [provider.issuer] }), "another issuer"),
         (json!({ "iss": null }), "iss"),
         (json!({ "aud": "other" }), "another audience"),
         (json!({ "aud": null }), "aud"),
@@ -78,7 +79,10 @@ async fn user_is_joined_by_subject_and_never_by_name() {
         (json!({ "email": "relay-0", "groups": ["field"] }), "is in use"),
         (json!({ "email": "admin", "groups": ["field"] }), "is in use"),
         (json!({ "email": "cy@example.com", "email_verified": false, "groups": ["field"] }), "not verified"),
-        (json!({ "email": "cy@example.com", "groups": ["other"] }), "none of the user's groups"),
+        (
+            json!({ "email": "cy@example.com", "groups": ["other", "非Field", "field (旧)", "!field"] }),
+            "none of the user's groups",
+        ),
         (json!({ "email": "cy@example.com", "_claim_names": { "groups": "source" } }), "more groups"),
     ] {
         provider.set_claims("2", claims.clone());
@@ -174,4 +178,32 @@ async fn login_outlasts_a_lost_reply_and_the_loss_of_the_database_and_cannot_be_
     fs::copy(&path, network.get_path("other/login-session")).unwrap();
     assert!(matches!(get_refusal(other.renew_identity().await), Refusal::LoginRequired(_)));
     ada.renew_identity().await.unwrap();
+}
+
+#[tokio::test]
+async fn removed_link_outlasts_a_later_change_in_another_branch() {
+    let (mut network, provider) = start_network(None).await;
+    let mut relay = network.add_node("relay-0").await;
+    for command in ["link ada 1", "backup @backup", "link ada --none"] {
+        network.run_admin(command).await.unwrap();
+    }
+    restore_and_fork(&mut network, &mut relay, Some("backup")).await;
+    network.run_admin("set-groups ada ops").await.unwrap();
+    let ada = provider.sign_in(&network, "1", "first").await.unwrap();
+    relay.synchronize_directory().await;
+    assert_eq!(relay.admit_node(&ada), Err(AdmissionError::Revoked));
+    assert!(provider.sign_in(&network, "1", "second").await.unwrap_err().contains("no user"));
+}
+
+#[tokio::test]
+async fn device_whose_log_entry_is_lost_does_not_renew_without_the_provider() {
+    let (mut network, provider) = start_network(Some("groups")).await;
+    let (mut relay, mut ada) =
+        (network.add_node("relay-0").await, provider.sign_in(&network, "1", "ada").await.unwrap());
+    relay.synchronize_directory().await;
+    relay.delete_log();
+    network.restore_disk(None).await;
+    relay.synchronize_directory().await;
+    provider.lock_state().users.clear();
+    assert_eq!(get_refusal(ada.renew_identity().await), Refusal::EnrollmentLost);
 }

@@ -1,6 +1,7 @@
 //! SCIM, with a compliance client and with the requests that Entra ID and Okta document.
 
 use serde_json::{Value, json};
+use weir_controller::OidcConfig;
 use weir_directory::AdmissionError;
 
 use crate::{
@@ -17,7 +18,11 @@ struct Scim {
 
 impl Scim {
     async fn start(provider: Option<&Provider>) -> Self {
-        let api = Api::start_with(provider.map(Provider::create_config)).await;
+        Self::start_with(provider.map(Provider::create_config)).await
+    }
+
+    async fn start_with(oidc: Option<OidcConfig>) -> Self {
+        let api = Api::start_with(oidc).await;
         Self { token: api.add_token("provider --role scim").await, api }
     }
 
@@ -141,12 +146,12 @@ async fn requests_of_entra_id_manage_a_technician() {
         .await;
     assert_eq!((&reply["Resources"][0]["displayName"], reply["Resources"][0].get("members")), (&json!("Field"), None));
 
-    let (ada, mut relay) =
-        (scim.api.network.add_node("ada@example.com").await, scim.api.network.add_node("relay-0").await);
-    assert!(relay.is_authorized(&ada, "tickets"));
+    let (ada, mut connector) =
+        (scim.api.network.add_node("ada@example.com").await, scim.api.network.add_node("york-0").await);
+    assert!(connector.is_authorized(&ada, "tickets"));
     scim.patch_resource(&users[0], json!({ "op": "Replace", "path": "active", "value": "False" })).await;
-    relay.synchronize_directory().await;
-    assert_eq!(relay.admit_node(&ada), Err(AdmissionError::Revoked));
+    connector.synchronize_directory().await;
+    assert_eq!(connector.admit_node(&ada), Err(AdmissionError::Revoked));
     for filter in [
         "userName eq \"ada@example.com\"",
         "externalId eq \"0a21f0f2\"",
@@ -163,7 +168,7 @@ async fn requests_of_entra_id_manage_a_technician() {
 async fn requests_of_okta_manage_a_technician_who_signs_in() {
     let provider = Provider::start().await;
     let scim = Scim::start(Some(&provider)).await;
-    let (network, mut relay) = (&scim.api.network, scim.api.network.add_node("relay-0").await);
+    let (network, mut connector) = (&scim.api.network, scim.api.network.add_node("york-0").await);
     let mut body =
         json!({ "userName": "ada", "externalId": "00u1", "password": "1mz050nq", "groups": [], "active": true });
     let users = [scim.create_resource("Users", body.clone()).await, scim.create_user("bo").await];
@@ -181,12 +186,12 @@ async fn requests_of_okta_manage_a_technician_who_signs_in() {
     let ada = provider.sign_in(network, "00u1", "ada").await.unwrap();
     scim.patch_resource(&group, json!({ "op": "replace", "value": { "id": get_id(&group), "displayName": "Ops" } }))
         .await;
-    relay.synchronize_directory().await;
-    assert!(relay.is_authorized(&ada, "ssh"));
+    connector.synchronize_directory().await;
+    assert!(connector.is_authorized(&ada, "ssh"));
     scim.patch_resource(&group, json!({ "op": "replace", "path": "members", "value": format_members(&users[1..]) }))
         .await;
-    relay.synchronize_directory().await;
-    assert!(!relay.is_authorized(&ada, "tickets"));
+    connector.synchronize_directory().await;
+    assert!(!connector.is_authorized(&ada, "tickets"));
 
     body["active"] = false.into();
     scim.require_success(&format!("PUT {}", users[0]), body).await;
@@ -194,11 +199,11 @@ async fn requests_of_okta_manage_a_technician_who_signs_in() {
     assert!(provider.sign_in(network, "00u1", "ada").await.unwrap_err().contains("revoked"));
     scim.patch_resource(&users[0], create_activation(true)).await;
     let returned = provider.sign_in(network, "00u1", "ada").await.unwrap();
-    relay.synchronize_directory().await;
-    assert_eq!([relay.admit_node(&ada), relay.admit_node(&returned)], [Err(AdmissionError::Revoked), Ok(())]);
+    connector.synchronize_directory().await;
+    assert_eq!([connector.admit_node(&ada), connector.admit_node(&returned)], [Err(AdmissionError::Revoked), Ok(())]);
     scim.patch_resource(&users[0], json!({ "op": "replace", "path": "externalId", "value": "00u2" })).await;
-    relay.synchronize_directory().await;
-    assert_eq!(relay.admit_node(&returned), Err(AdmissionError::Revoked));
+    connector.synchronize_directory().await;
+    assert_eq!(connector.admit_node(&returned), Err(AdmissionError::Revoked));
     assert!(provider.sign_in(network, "00u1", "other").await.unwrap_err().contains("no user"));
 }
 
@@ -220,7 +225,6 @@ async fn provider_takes_over_technicians_and_nothing_else() {
     scim.create_resource("Users", json!({ "userName": "inactive", "active": false })).await;
     assert_eq!(network.get_version().await, version, "an import changes the directory");
     assert_eq!(scim.send_request("POST Users", json!({ "userName": "linked", "externalId": "8" })).await.0, 409);
-    assert_eq!(scim.send_request("POST Groups", json!({ "displayName": "field!" })).await.0, 409);
     for is_active in [false, true] {
         for user in &users[1..] {
             assert_eq!(scim.patch_resource(user, create_activation(is_active)).await.0, 200);
@@ -230,7 +234,7 @@ async fn provider_takes_over_technicians_and_nothing_else() {
     for (names, expected_state) in [
         (&["ada", "admin"][..], "enrolled"),
         (&["leaver", "stranger", "inactive", "other"], "revoked"),
-        (&["admin-2", "relay-0-2", "ada-2", "zo-ext-@example.com"], "not-invited"),
+        (&["admin-2", "relay-0-2", "ada-", "zo-ext-@example.com"], "not-invited"),
     ] {
         for name in names {
             assert_eq!(network.get_state(name).await, expected_state, "{name}");
@@ -238,6 +242,7 @@ async fn provider_takes_over_technicians_and_nothing_else() {
     }
 
     scim.create_group("Night Shift", &users[..1]).await;
+    assert_eq!(scim.send_request("POST Groups", json!({ "displayName": "night / shift" })).await.0, 409);
     network.apply_topology(&TOPOLOGY.replacen("\"ops\"", "\"ops\", \"night-shift\"", 1)).await.unwrap();
     assert_eq!(scim.get_groups("ada").await, json!(["field", "night-shift"]));
     scim.require_success(&format!("DELETE {}", users[0]), Value::Null).await;
@@ -266,6 +271,13 @@ async fn mass_removal_waits_for_an_admin() {
         ("PATCH", json!({ "Operations": [{ "op": "replace", "path": "displayName", "value": "other" }] })),
     ] {
         assert_eq!(scim.send_request(&format!("{method} {group}"), body).await.0, 429);
+    }
+    // One technician counts once.
+    for _ in 0..11 {
+        for operation in ["remove", "add"] {
+            let operation = json!({ "op": operation, "path": "members", "value": format_members(&users[..1]) });
+            assert_eq!(scim.patch_resource(&group, operation).await.0, 204);
+        }
     }
     for (index, user) in users[..11].iter().enumerate() {
         assert_eq!(scim.patch_resource(user, create_activation(false)).await.0, if index < 10 { 200 } else { 429 });
@@ -312,10 +324,15 @@ async fn resources_and_deactivations_outlast_the_loss_of_the_database() {
         let (mut relay, ada) = (scim.api.network.add_node("relay-0").await, scim.create_user("ada").await);
         scim.api.network.run_admin("backup @backup").await.unwrap();
         let group = scim.create_group("field", &[scim.create_user("bo").await]).await;
-        scim.patch_resource(&ada, create_activation(false)).await;
+        for _ in 0..2 {
+            assert_eq!(scim.patch_resource(&ada, create_activation(false)).await.0, 503, "no relay has saved it");
+        }
+        relay.synchronize_directory().await;
+        assert_eq!(scim.patch_resource(&ada, create_activation(false)).await.0, 200);
         if is_forked {
             restore_and_fork(&mut scim.api.network, &mut relay, Some("backup")).await;
             scim.patch_resource(&ada, json!({ "op": "add", "path": "displayName", "value": "Ada" })).await;
+            scim.api.network.run_admin("set-groups ada ops").await.unwrap();
             relay.synchronize_directory().await;
         } else {
             restore_and_recover(&mut scim.api.network, &mut relay, None).await;
@@ -329,4 +346,49 @@ async fn resources_and_deactivations_outlast_the_loss_of_the_database() {
         scim.patch_resource(&ada, create_activation(true)).await;
         assert_eq!(scim.api.network.get_state("ada").await, "not-invited");
     }
+}
+
+#[tokio::test]
+async fn removal_from_a_group_outlasts_a_later_addition_in_another_branch() {
+    let mut scim = Scim::start(None).await;
+    let (mut relay, users) = (scim.api.network.add_node("relay-0").await, [scim.create_user("ada").await]);
+    let group = scim.create_group("ops", &users).await;
+    scim.api.network.run_admin("backup @backup").await.unwrap();
+    scim.patch_resource(&group, json!({ "op": "remove", "path": "members" })).await;
+    restore_and_fork(&mut scim.api.network, &mut relay, Some("backup")).await;
+    scim.create_group("field", &users).await;
+    relay.synchronize_directory().await;
+    assert_eq!(scim.get_groups("ada").await, json!(["field"]));
+    assert_eq!(scim.require_success(&format!("GET {group}"), Value::Null).await["members"], json!([]));
+}
+
+#[tokio::test]
+async fn deleted_user_gets_no_other_account_and_a_claim_keeps_no_group_that_the_provider_has_removed() {
+    let provider = Provider::start().await;
+    let scim =
+        Scim::start_with(Some(OidcConfig { groups_claim: Some("groups".into()), ..provider.create_config() })).await;
+    let network = &scim.api.network;
+    for (name, has_signed_in) in [("ada", true), ("bo", false)] {
+        let (user, subject) = (scim.create_user(name).await, format!("id-{name}"));
+        provider.set_claims(&subject, json!({ "email": format!("{name}@example.com"), "groups": ["field"] }));
+        if has_signed_in {
+            provider.sign_in(network, &subject, name).await.unwrap();
+        }
+        network.run_admin(&format!("revoke {name}")).await.unwrap();
+        scim.require_success(&format!("DELETE {user}"), Value::Null).await;
+        assert!(provider.sign_in(network, &subject, "other").await.unwrap_err().contains("revoked"));
+        scim.create_resource("Users", json!({ "userName": format!("new-{name}"), "externalId": subject })).await;
+        assert!(provider.sign_in(network, &subject, "other").await.unwrap_err().contains("revoked"));
+    }
+
+    provider.set_claims("id-cy", json!({ "email": "cy", "groups": ["field", "ops"] }));
+    let mut cy = provider.sign_in(network, "id-cy", "cy").await.unwrap();
+    scim.create_user("cy").await;
+    let group = scim.create_group("ops", &[]).await;
+    assert_eq!(scim.get_groups("cy").await, json!(["field", "ops"]));
+    scim.require_success(&format!("PUT {group}"), json!({ "displayName": "ops", "members": [] })).await;
+    assert_eq!(scim.get_groups("cy").await, json!(["field"]));
+    provider.set_claims("id-cy", json!({ "groups": ["ops"] }));
+    cy.renew_identity().await.unwrap();
+    assert_eq!(scim.get_groups("cy").await, json!([]));
 }

@@ -235,5 +235,7 @@ async fn list_without_an_active_row_revokes_nobody() {
         .unwrap();
     let error = network.run_admin("sync @inactive.csv --yes").await.unwrap_err();
     assert!(error.contains("no active technician"), "{error}");
+    network.run_admin("revoke --force leaver").await.unwrap();
+    assert!(sync_rows(&network, "leaver,field", "--yes").await.unwrap_err().contains("no active technician"));
     assert_eq!(network.get_state("ada").await, "enrolled");
 }

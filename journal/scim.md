@@ -1,0 +1,44 @@
+# SCIM
+
+**Decision.** Each SCIM request is one entry of the controllers' log. A user or group is a record of its own, a membership is part of the technician's account, and a change of members edits the account's groups as `set-groups` would. The figures are in [the manual](../docs/admin.md#measured-figures).
+
+## The problem
+
+A leaver kept access until someone ran `sync`, and `sync` had to guess what a spreadsheet meant.
+
+## Options
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Where the attributes are | In the account. Every login and group change would copy them into the log, on every relay's disk | Their own record, with six attributes and at most 4 KiB |
+| Existing technicians | Replace their groups at the takeover. Providers create users before groups, so a first import would cut every stream | They keep their groups until SCIM removes one, or sends a whole list of members without them. An import that agrees with the network changes no directory |
+| The filter parser | `scim_v2`, which has the RFC's grammar. Entra ID also sends `emails[type eq "work"].value eq "x"` | About 120 lines, with a fuzz target |
+| A group's `PATCH` | Edit the group's JSON. One request then costs as much as the group is large, and Okta sends one for each member | Members are a set of changes, and the answer is 204 |
+| When to answer | After the database alone. A lost takeover makes the later deactivation a 404, which a provider takes for done | After one relay, and after half of them if access is taken away |
+| The limit on removals | For each request, as in `sync`. A provider removes people one request at a time | For each day, in the log, so that replicas share it |
+| `sync` beside SCIM | Refuse it. A pilot with ten users would stop the nightly revocations of everyone else | It leaves SCIM's technicians alone |
+
+## Speed
+
+Waiting for a relay made each user cost three polls, each with a TLS handshake. On one busy CPU and one connection, an import ran at about 95 users a second. With one connection for a relay's polls, it ran at 157. The two runs had 400,000 and 40,000 devices.
+
+## What an independent test changed
+
+A model tester ran SCIM beside logins on real processes. Each of these now has a test.
+
+| Fault | Fix |
+|---|---|
+| A deletion dropped the account's subject, so a user whom an admin had revoked could sign in to a new account | A revoked account keeps its subject |
+| After a takeover, groups from a login's claim stayed for good | They follow the claim, and a whole list of members removes them |
+| One person's removal from ten groups used up the day's limit | A technician counts once |
+| The conversion of names dropped other scripts, so `非IT` (non-IT) was `it` | Only spaces and ASCII punctuation are converted, and none is trimmed |
+| A merge of two branches of the log took the later account's link, and so undid `link --none` | Subjects and memberships are merged one by one |
+| A deactivation without a quorum got status 200 | 503 |
+| After the loss of every copy of the log, a device that had signed in renewed without the provider | It must sign in again |
+
+## Not reached
+
+- No run against Entra ID or Okta. The tests send the requests that they document.
+- One connection imports one user for each round trip to the nearest relay. Only loopback was measured.
+- A filter without an index parses every user, on one of the controller's two threads.
+- Additions have no limit, unlike the grants of `sync`.
