@@ -84,7 +84,7 @@ pub(super) struct Liveness {
     smoothed_rtt: Option<Duration>,
     /// How much longer the first pong may take, because the dial was slow.
     initial_delay: Duration,
-    /// How much longer any pong may take before it is late, because every link has that much jitter.
+    /// How much longer any pong may take before it is late or its link silent, because every link has that much jitter.
     pub margin: Duration,
     latest_rtt: Duration,
     pub min_rtt: WindowedMinimum,
@@ -156,8 +156,17 @@ impl Liveness {
         self.smoothed_rtt.unwrap_or(INITIAL_RTT)
     }
 
-    /// One round trip through the queues, and one retransmission.
     fn get_timeout(&self) -> Duration {
+        (self.get_base_timeout() + self.margin).min(MAX_TIMEOUT)
+    }
+
+    /// A relay pings a client only after this long without a byte, which passes the margin on to its timeout.
+    pub fn get_announced_interval(&self) -> Duration {
+        self.heartbeat_interval + (self.get_timeout() - self.get_base_timeout())
+    }
+
+    /// One round trip through the queues, and one retransmission.
+    fn get_base_timeout(&self) -> Duration {
         (self.rtt() + self.min_rtt.get().unwrap_or(INITIAL_RTT) + Duration::from_millis(500))
             .clamp(MIN_TIMEOUT, MAX_TIMEOUT)
     }

@@ -200,7 +200,7 @@ impl<T: Copy> Link<T> {
 
     fn write_ping(&mut self, now: Instant, writer: &mut RecordWriter<'_>) {
         let is_refresh_due = !writer.is_empty() && self.pings.is_refresh_due(now, writer.len() >= CELL_SIZE);
-        let heartbeat_ms = to_u32(self.liveness.heartbeat_interval.as_millis());
+        let heartbeat_ms = to_u32(self.liveness.get_announced_interval().as_millis());
         if (self.control.ping || is_refresh_due)
             && writer.write_frame(&Frame::Ping { sent_at: now.as_micros(), heartbeat_ms })
         {

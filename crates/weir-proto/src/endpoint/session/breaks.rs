@@ -29,7 +29,7 @@ const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
 impl Session {
     /// Returns the cause for a `Notice::ClientSilent`. The entry relay's heartbeat takes longer on a long path.
     pub fn describe_client_silence(&self) -> Teardown {
-        let silence_ms = to_u32((MAX_DETECTION_DELAY + self.rtt()).as_millis());
+        let silence_ms = to_u32((MAX_DETECTION_DELAY + self.rtt() + self.get_margin()).as_millis());
         Teardown { silence_ms, ..Teardown::new(Reason::ClientLinkSilent) }
     }
 

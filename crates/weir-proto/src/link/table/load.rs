@@ -7,7 +7,7 @@ use crate::{Instant, link::CircuitControl, wire::CpuLoad};
 
 impl<T: Copy> LinkTable<T> {
     /// On the present links, a pong is late only after `margin` more, and a delay within it is no reason for a further
-    /// connection. They become silent as soon as before.
+    /// connection. They become silent later too, within the longest timeout.
     pub(crate) fn set_reply_margin(&mut self, margin: Duration) {
         for link in self.links.values_mut() {
             link.liveness.margin = margin;
