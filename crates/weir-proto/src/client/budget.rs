@@ -15,7 +15,7 @@ const REFILL_INTERVAL: Duration = Duration::from_secs(1);
 /// How much more slowly the bucket refills for [`Priority::Idle`].
 const IDLE_REFILL_FACTOR: u32 = 12;
 /// Shorter delays are normal, and a lost packet can cause one.
-const MIN_DELAY: Duration = Duration::from_millis(400);
+pub(super) const MIN_DELAY: Duration = Duration::from_millis(400);
 /// Relays refuse what would wait longer.
 const MAX_DELAY: Duration = Duration::from_secs(3);
 /// What an overloaded node is assumed to add. A failed link is still replaced before its heartbeat times out.

@@ -5,16 +5,17 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use rand::Rng;
 use weir_directory::{
-    Name, Status, StatusBody,
-    path::{Path, PathModel},
+    Name,
+    path::{Path, draw_load_cost},
 };
 
 use super::{
     Client,
+    budget::MIN_DELAY,
     health::{Observation, Symptom},
     moves::History,
+    network::has_connector,
 };
 use crate::{
     Instant,
@@ -32,8 +33,6 @@ const MAX_CONCURRENT_BUILDS: usize = 128;
 pub(super) const STATUS_MAX_AGE: Duration = Duration::from_secs(30);
 /// For one hop, beyond a few round trips of the first link. It covers a relay's own dial timeout.
 const HOP_TIMEOUT: Duration = Duration::from_secs(3);
-/// How much longer than expected a hop may take before a second build races it.
-const STALL_MARGIN: Duration = Duration::from_millis(400);
 
 pub(super) struct CircuitState {
     pub session: SessionKey,
@@ -82,12 +81,12 @@ impl Client {
         link: LinkId,
         path: Option<Path>,
     ) -> Result<CircuitKey, Reason> {
-        let entry = self.links.get(link).ok_or(Reason::NetworkUnavailable)?.peer().name.clone();
+        let entry = self.network.links.get(link).ok_or(Reason::NetworkUnavailable)?.peer().name.clone();
         let (initiator, request) = self.start_handshake(0, &entry, &[])?;
         let is_urgent = path.is_none();
         tracing::debug!(event = "circuit_started", %entry, is_urgent);
         let key = self.engine.circuits.try_insert_with_key(|key| {
-            self.links.create_circuit(link, key, self.account, 0, is_urgent, &request).map(Circuit::new)
+            self.network.links.create_circuit(link, key, self.account, 0, is_urgent, &request).map(Circuit::new)
         })?;
         let state = &mut self.sessions[session];
         let circuit = CircuitState {
@@ -114,14 +113,14 @@ impl Client {
         let has_candidate = self.rank_connectors(now, session).any(|(rank, _)| is_pinned || rank == (false, false));
         let max_age = if has_candidate { STATUS_MAX_AGE } else { Duration::ZERO };
         let site = &self.sessions[session].route.site;
-        self.entries.request_statuses(now, link, site, max_age);
-        self.links.check_liveness(now, link);
+        self.network.entries.request_statuses(now, link, site, max_age);
+        self.network.links.check_liveness(now, link);
         Ok(key)
     }
 
     fn start_handshake(&mut self, hop_index: u8, name: &Name, payload: &[u8]) -> Result<(Initiator, Vec<u8>), Reason> {
-        let (_, keys) = self.directory.get_node(name.as_str()).ok_or(Reason::InvalidNextHop)?;
-        Ok(Initiator::start(hop_index, &self.static_key, &keys.agreement, payload, &mut self.rng)?)
+        let (_, keys) = self.network.directory.get_node(name.as_str()).ok_or(Reason::InvalidNextHop)?;
+        Ok(Initiator::start(hop_index, &self.static_key, &keys.agreement, payload, &mut self.network.rng)?)
     }
 
     /// Handles the handshake reply of the hop at `hop_index`. An error ends the circuit.
@@ -140,11 +139,11 @@ impl Client {
         }
         // A relay that has no link to the next hop needs two more round trips to dial.
         let path_rtt = state.path.as_ref().map_or(Duration::ZERO, |path| 3 * path.estimated_rtt);
-        let rtt = self.links.get(state.link).and_then(|link| link.min_rtt()).unwrap_or(UNKNOWN_RTT);
+        let rtt = self.network.links.get(state.link).and_then(|link| link.min_rtt()).unwrap_or(UNKNOWN_RTT);
         // A bypass may have met the relay that it was to avoid, which says nothing about the others.
         if !self.engine.sessions[state.session].subflows.iter().any(|it| it.is_in_doubt(now)) {
-            let expected_at = state.stage_started_at + 2 * rtt + path_rtt + self.jitter.margin();
-            self.attempts.record_delay(now, now - expected_at, &mut self.rng);
+            let expected_at = state.stage_started_at + 2 * rtt + path_rtt + self.network.jitter.margin();
+            self.network.attempts.record_delay(now, now - expected_at, &mut self.network.rng);
         }
         let Stage::Handshaking(initiator) = std::mem::replace(&mut state.stage, Stage::AwaitingPath) else {
             unreachable!()
@@ -164,8 +163,8 @@ impl Client {
         let Acceptance { token, ended, process, lease, endorsement, .. } = acceptance;
         let state = &self.circuits[circuit];
         let (key, rtt, Some(path)) = (state.session, now - state.stage_started_at, &state.path) else { return };
-        let delay = self.create_model(now, Vec::new(), false, false).rate_path(path).delay
-            + self.get_relay_rtt(&path.relays[0]);
+        let delay = self.network.create_model(now, Vec::new(), false, false).rate_path(path).delay
+            + self.network.get_relay_rtt(&path.relays[0]);
         if *self.engine.sessions[key].peer.get_or_insert_with(|| path.connector.clone()) != path.connector {
             self.remove_circuit(now, circuit, Reason::Finished);
             return;
@@ -185,15 +184,16 @@ impl Client {
         (session.predecessor, self.engine.sessions[key].lease) = (None, lease.limit_to(self.config.roaming_timeout));
         session.watch.process = Some((process, now));
         tracing::debug!(event = "circuit_built", relays = ?path.relays, ?rtt);
-        self.entries.refusals.record_admission(now, &path.relays[0]);
+        self.network.entries.refusals.record_admission(now, &path.relays[0]);
         // A path that leaves a region shows that none of its relays is behind a partition.
-        let regions: BTreeSet<_> = path.relays.iter().map(|relay| self.directory.get_relay_region(relay)).collect();
+        let regions: BTreeSet<_> =
+            path.relays.iter().map(|relay| self.network.directory.get_relay_region(relay)).collect();
         let is_connected =
-            |relay: &Name| regions.len() > 1 && regions.contains(&self.directory.get_relay_region(relay));
-        self.health.record_success(|relay| path.relays.contains(relay) || is_connected(relay));
+            |relay: &Name| regions.len() > 1 && regions.contains(&self.network.directory.get_relay_region(relay));
+        self.network.health.record_success(|relay| path.relays.contains(relay) || is_connected(relay));
         session.builds.retain(|&build| build != circuit);
         session.retries.backoff = Default::default();
-        self.attempts.record_build();
+        self.network.attempts.record_build();
         self.build_count -= 1;
         let state = &mut self.circuits[circuit];
         (state.stage, state.delay) = (Stage::Ready, delay);
@@ -207,18 +207,23 @@ impl Client {
         // may come after the end of a lease, only its reply shows that the streams have resumed.
         if !self.engine.is_lease_ending(now + rtt, key) {
             if self.engine.sessions[key].outage().is_some() || self.engine.sessions[key].subflows.len() == 1 {
-                self.attempts.record_success(now);
+                self.network.attempts.record_success(now);
             }
             self.engine.end_outage(now, key);
         }
-        self.clear_observations(key);
+        self.sessions[key].watch.clear_outage();
         if self.has_connector_left(key) {
             self.reroute_streams(now, key);
         }
-        self.record_endorsement(now, key, endorsement.as_deref());
+        self.endorsements.record_answer(
+            now,
+            &self.network.directory,
+            &self.engine.sessions[key],
+            endorsement.as_deref(),
+        );
         self.release_opens(now, key);
         if is_first && !self.engine.sessions[key].streams.is_empty() {
-            self.prebuild_sessions(now, self.estimate_access_rtt(self.circuits[circuit].link));
+            self.prebuild_sessions(now, self.network.estimate_access_rtt(self.circuits[circuit].link));
         }
         self.maintain_session(now, key);
     }
@@ -243,7 +248,9 @@ impl Client {
         let Some(&CircuitState { session, link, subflow_id, .. }) = self.circuits.get(key) else { return Ok(()) };
         let path = match self.circuits[key].path.clone() {
             Some(path) => path,
-            None if self.entries.is_awaiting_statuses(link, &self.sessions[session].route.site) => return Ok(()),
+            None if self.network.entries.is_awaiting_statuses(link, &self.sessions[session].route.site) => {
+                return Ok(());
+            }
             None => self.select_urgent_path(now, session, link)?,
         };
         let hop_index = self.engine.circuits[key].layers.len();
@@ -268,38 +275,30 @@ impl Client {
     }
 
     fn select_urgent_path(&mut self, now: Instant, session: SessionKey, link: LinkId) -> Result<Path, Reason> {
-        let entry = self.links.get(link).ok_or(Reason::NetworkUnavailable)?.peer().name.clone();
-        if self.leave_isolated_entry(now, session, &entry) {
+        let entry = self.network.links.get(link).ok_or(Reason::NetworkUnavailable)?.peer().name.clone();
+        if self.network.leave_isolated_entry(
+            now,
+            self.sessions[session].get_target(&self.engine.sessions[session]),
+            &entry,
+        ) {
             return Err(Reason::RelayUnreachable);
         }
         let connector = match &self.engine.sessions[session].peer {
             Some(pinned) => pinned.clone(),
-            None => {
-                self.select_connector(now, session, &entry).ok_or_else(|| self.record_offline_site(now, session))?
-            }
+            None => self
+                .select_connector(now, session, &entry)
+                .ok_or_else(|| self.network.record_offline_site(now, &self.sessions[session].route.site))?,
         };
-        let mut rng = self.fork_rng();
-        let path = self.find_path(&self.create_urgent_model(now, session), link, &connector, &mut rng);
+        let mut rng = self.network.fork_rng();
+        let path = self.network.find_path(&self.create_urgent_model(now, session), link, &connector, &mut rng);
         let is_usable =
-            path.as_ref().is_some_and(|it| !self.health.list_unreachable(now, &entry).contains(&it.relays[2]));
-        if !is_usable && self.statuses.get(entry.as_str()).is_some_and(|it| has_connector(it, &connector)) {
+            path.as_ref().is_some_and(|it| !self.network.health.list_unreachable(now, &entry).contains(&it.relays[2]));
+        if !is_usable && self.network.statuses.get(entry.as_str()).is_some_and(|it| has_connector(it, &connector)) {
             // The entry relay is the only working one that reaches the connector, so the path must start at another.
-            self.record_symptom(now, &entry, Symptom::Refused);
+            self.network.record_symptom(now, &entry, Symptom::Refused);
             self.sessions[session].offline_at.get_or_insert(now + RECONNECT_TIMEOUT);
         }
         path.ok_or(Reason::SiteOffline)
-    }
-
-    /// Finds the best path from the entry relay of `link`.
-    pub(super) fn find_path(
-        &self,
-        model: &PathModel<'_>,
-        link: LinkId,
-        connector: &Name,
-        rng: &mut impl Rng,
-    ) -> Option<Path> {
-        let entries: Vec<_> = self.entries.select_relays().collect();
-        model.select_path(&self.links.get(link)?.peer().name, connector, &entries, rng)
     }
 
     /// Whether a build that streams wait for is late. It may lead through a failed relay, and its own timeout would come
@@ -309,35 +308,37 @@ impl Client {
         // A relay that has no link to the next hop needs two more round trips to dial.
         let path_time = state.path.as_ref().map(|path| 3 * path.estimated_rtt);
         // A degraded entry inflates its link's RTT, and a slow relay may delay each hop by less than the margin.
-        let hop_time = 2 * self.estimate_access_rtt(state.link) + path_time.unwrap_or_default();
-        let build_time = hop_time * (self.engine.circuits[key].layers.len() as u32 + 1) + STALL_MARGIN;
+        let hop_time = 2 * self.network.estimate_access_rtt(state.link) + path_time.unwrap_or_default();
+        let build_time = hop_time * (self.engine.circuits[key].layers.len() as u32 + 1) + MIN_DELAY;
         if now - state.started_at > build_time && self.is_session_degraded(now, state.session) {
             return true;
         }
-        let (Some(path_time), Some(link)) = (path_time, self.links.get(state.link)) else { return false };
-        let expected_time = link.rtt() + path_time + STALL_MARGIN.max(link.rtt()) + self.jitter.margin();
-        now - state.stage_started_at > self.attempts.scale_timeout(now, expected_time) + self.attempts.get_delay(now)
+        let (Some(path_time), Some(link)) = (path_time, self.network.links.get(state.link)) else { return false };
+        let expected_time = link.rtt() + path_time + MIN_DELAY.max(link.rtt()) + self.network.jitter.margin();
+        now - state.stage_started_at
+            > self.network.attempts.scale_timeout(now, expected_time) + self.network.attempts.get_delay(now)
     }
 
     pub(super) fn record_stall(&mut self, now: Instant, key: CircuitKey) {
         let state = &mut self.circuits[key];
         if let (false, Some(path)) = (std::mem::replace(&mut state.is_stalled, true), &state.path) {
             let observation = Observation::from_stall(path, self.engine.circuits[key].layers.len());
-            self.record_observation(now, observation);
+            self.network.record_observation(now, observation);
         }
     }
 
     /// Returns why a build should be abandoned, naming the hop that has not answered.
     pub(super) fn check_build_timeout(&mut self, now: Instant, key: CircuitKey) -> Option<Teardown> {
         let state = self.circuits.get(key)?;
-        let link = self.links.get(state.link)?;
-        let timeout = self.attempts.scale_timeout(now, HOP_TIMEOUT) + link.rtt() * 3 + self.jitter.margin();
+        let link = self.network.links.get(state.link)?;
+        let timeout =
+            self.network.attempts.scale_timeout(now, HOP_TIMEOUT) + link.rtt() * 3 + self.network.jitter.margin();
         if now - state.stage_started_at <= timeout {
             return None;
         }
         // A link that answers nothing is no sign of a slow relay.
         if !link.is_overdue(now) {
-            self.attempts.record_build_timeout();
+            self.network.attempts.record_build_timeout();
         }
         let stall =
             state.path.as_ref().map(|path| Observation::from_stall(path, self.engine.circuits[key].layers.len()));
@@ -353,11 +354,41 @@ impl Client {
             session.builds.retain(|&build| build != key);
             session.open_backoff.has_busy_build |= reason == Reason::Busy;
         }
-        self.engine.remove_circuit(now, &mut self.links, key, &Teardown::new(reason));
+        self.engine.remove_circuit(now, &mut self.network.links, key, &Teardown::new(reason));
         Some(state)
     }
-}
 
-pub(super) fn has_connector(status: &Status, connector: &Name) -> bool {
-    matches!(&status.body, StatusBody::Relay(relay) if relay.connector_rtts.contains_key(connector))
+    /// Iterates over the connectors that the session may use, with whether each has failed, and is unsuitable.
+    pub(super) fn rank_connectors(
+        &self,
+        now: Instant,
+        session: SessionKey,
+    ) -> impl Iterator<Item = ((bool, bool), &Name)> {
+        let state = &self.sessions[session];
+        let first_stream = self.engine.sessions[session].streams.values().next();
+        let service = first_stream.map(|&stream| &self.engine.streams[stream].service);
+        let connectors = self.network.get_attached_connectors(&state.route.site);
+        connectors.filter(|name| !state.excluded_connectors.contains(name)).map(move |name| {
+            let is_unsuitable = service.is_some_and(|service| !self.network.is_connector_suitable(name, service));
+            let is_interrupted =
+                self.engine.sessions.values().any(|it| it.peer.as_ref() == Some(name) && it.outage().is_some());
+            ((self.network.health.has_failed(now, name) || is_interrupted, is_unsuitable), name)
+        })
+    }
+
+    /// Spreads sessions over a site's replicas by spare capacity.
+    pub(super) fn select_connector(&mut self, now: Instant, session: SessionKey, entry: &Name) -> Option<Name> {
+        let (unreachable, mut candidates) = (self.network.health.list_unreachable(now, entry), Vec::new());
+        for (rank, name) in self.rank_connectors(now, session) {
+            let load_percent = self.network.statuses.get(name.as_str()).map_or(0, |status| status.load_percent);
+            let last_relays: Vec<_> =
+                self.network.select_last_relays(name).filter(|it| !unreachable.contains(it)).collect();
+            let has_no_path = last_relays.iter().all(|&relay| relay == entry);
+            candidates.push(((last_relays.is_empty(), rank, has_no_path), load_percent, name.clone()));
+        }
+        let best = candidates
+            .into_iter()
+            .min_by_key(|&(rank, load_percent, _)| (rank, draw_load_cost(load_percent, &mut self.network.rng)));
+        best.map(|(.., name)| name)
+    }
 }

@@ -7,6 +7,7 @@ use weir_directory::path::Path;
 use super::{
     Client,
     health::{Observation, Symptom},
+    network::SITE_OFFLINE_TIMEOUT,
     retries::{Demand, LAST_RELAY_ATTEMPT_COUNT},
     sessions::SessionState,
 };
@@ -22,8 +23,6 @@ use crate::{
     wire::{CloseReason, Notice, Reason, Teardown, Violation},
 };
 
-/// How long a new session tries a site that has no attached connector, which covers a connector's restart.
-pub(super) const SITE_OFFLINE_TIMEOUT: Duration = Duration::from_secs(2);
 /// How many builds a new session spends on a detour around full relays before it is refused.
 const FULL_RELAY_ATTEMPT_COUNT: u32 = 16;
 /// A subflow that is suspect for this long while its entry relay answers is lost. Heartbeats find a failed link sooner.
@@ -47,7 +46,11 @@ impl Client {
     pub(super) fn handle_circuit_lost(&mut self, now: Instant, circuit: CircuitKey, teardown: &Teardown) {
         self.engine.report_failure(now, circuit, teardown, MAX_DETECTION_DELAY);
         if teardown.reason == Reason::Busy {
-            self.attempts.record_delay(now, Duration::from_millis(teardown.retry_after_ms.into()) / 2, &mut self.rng);
+            self.network.attempts.record_delay(
+                now,
+                Duration::from_millis(teardown.retry_after_ms.into()) / 2,
+                &mut self.network.rng,
+            );
         }
         let Some(state) = self.remove_circuit(now, circuit, teardown.reason) else { return };
         let (key, is_urgent) = (state.session, now >= self.get_urgent_time(now, state.session));
@@ -57,19 +60,19 @@ impl Client {
             && self.remove_standby(now, state.link)
         {
             // A `Create` in the same record would overtake the `Destroy`.
-            self.sessions[key].retries.backoff.postpone(now, Duration::from_millis(20), &mut self.rng);
+            self.sessions[key].retries.backoff.postpone(now, Duration::from_millis(20), &mut self.network.rng);
             return self.wake_session(key, now);
         }
         let has_detour = self.has_detour(now, key, teardown);
         // A busy relay refuses standbys first. Leaving it as an entry for that would cause more handshakes still.
         if !matches!(teardown.reason, Reason::Busy | Reason::IdentityLimit) || is_urgent {
             self.record_teardown(now, state.path.as_ref(), teardown);
-            self.entries.invalidate_statuses(&self.sessions[key].route.site);
+            self.network.entries.invalidate_statuses(&self.sessions[key].route.site);
         }
-        if let (Reason::Refused(error), Some(link)) = (teardown.reason, self.links.get(state.link)) {
+        if let (Reason::Refused(error), Some(link)) = (teardown.reason, self.network.links.get(state.link)) {
             let is_from_connector =
                 state.path.as_ref().is_some_and(|path| teardown.reporter.as_ref() == Some(&path.connector));
-            self.entries.refusals.record_refusal(now, &link.peer().name, error, is_from_connector);
+            self.network.entries.refusals.record_refusal(now, &link.peer().name, error, is_from_connector);
         }
         if teardown.reason == Reason::IdentityLimit {
             self.remove_idle_sessions(now, key);
@@ -78,7 +81,7 @@ impl Client {
         if state.is_ready() {
             self.prepare_recovery(now, key);
         } else {
-            self.entries.record_build_failure(now, state.link);
+            self.network.entries.record_build_failure(now, state.link);
             self.record_build_failure(now, key, teardown, has_detour);
         }
     }
@@ -86,20 +89,22 @@ impl Client {
     fn record_teardown(&mut self, now: Instant, path: Option<&Path>, teardown: &Teardown) {
         match (teardown.reason, &teardown.reporter) {
             // A query returns only the relays that lead to the site, so nothing would replace this outdated status.
-            (Reason::ConnectorNotAttached, Some(relay)) if !self.entries.contains_relay(relay) => {
-                self.statuses.remove(relay)
+            (Reason::ConnectorNotAttached, Some(relay)) if !self.network.entries.contains_relay(relay) => {
+                self.network.statuses.remove(relay)
             }
             // An entry relay that has been revoked reaches no other, and only another entry has the directory that says so.
             (Reason::RelayUnreachable, relay) if relay.as_ref() == path.map(|it| &it.relays[0]) => {
-                self.entries.request_directories(relay.as_ref());
+                self.network.entries.request_directories(relay.as_ref());
             }
             // The pending update may have the reporter's new keys. Leaving the entry relay would start it again.
-            (Reason::Protocol(Violation::HandshakeFailed), Some(node)) if self.is_directory_outdated() => {
-                return self.record_symptom(now, node, Symptom::Unusable);
+            (Reason::Protocol(Violation::HandshakeFailed), Some(node)) if self.network.is_directory_outdated() => {
+                return self.network.record_symptom(now, node, Symptom::Unusable);
             }
             _ => {}
         }
-        Observation::list_from_teardown(path, teardown).into_iter().for_each(|it| self.record_observation(now, it));
+        Observation::list_from_teardown(path, teardown)
+            .into_iter()
+            .for_each(|it| self.network.record_observation(now, it));
     }
 
     /// Destroys one standby on `link`, so that a circuit that streams wait for fits within the identity's limit.
@@ -120,9 +125,10 @@ impl Client {
             return;
         }
         self.sessions[key].retries.backoff = Backoff::default();
-        self.check_all_links(now);
+        self.network.check_all_links(now);
         let crosses_failed_relay = |&build: &CircuitKey| {
-            self.get_path(build).is_some_and(|path| path.relays[1..].iter().any(|it| self.health.has_failed(now, it)))
+            self.get_path(build)
+                .is_some_and(|path| path.relays[1..].iter().any(|it| self.network.health.has_failed(now, it)))
         };
         for build in self.sessions[key].builds.iter().copied().filter(crosses_failed_relay).collect::<Vec<_>>() {
             self.remove_circuit(now, build, Reason::Finished);
@@ -131,18 +137,18 @@ impl Client {
 
     /// The circuits stay, because the link may revive before any other path works.
     pub(super) fn handle_link_silent(&mut self, now: Instant, id: LinkId) {
-        let Some(link) = self.links.get(id) else { return };
+        let Some(link) = self.network.links.get(id) else { return };
         tracing::warn!(event = "link_silent", peer = %link.peer().name);
         let teardown = link.create_teardown(now, Reason::ClientLinkSilent, CloseReason::Silent);
         link.circuits().collect::<Vec<_>>().into_iter().for_each(|it| self.handle_circuit_silent(now, it, &teardown));
-        self.defer_replacement(now);
+        self.network.defer_replacement(now);
     }
 
     fn handle_circuit_silent(&mut self, now: Instant, circuit: CircuitKey, teardown: &Teardown) {
         let Some(key) = self.circuits.get(circuit).map(|state| state.session) else { return };
         self.engine.report_failure(now, circuit, teardown, MAX_MEASURED_SILENCE);
         // The answer to the next query says whether other relays have lost this one too.
-        self.entries.invalidate_statuses(&self.sessions[key].route.site);
+        self.network.entries.invalidate_statuses(&self.sessions[key].route.site);
         self.prepare_recovery(now, key);
         self.wake_session(key, now);
     }
@@ -160,23 +166,23 @@ impl Client {
             }
             Notice::Draining { hop_index: CONNECTOR_HOP_INDEX.. } => self.stop_accepting(now, key),
             Notice::Draining { hop_index } => {
-                get_relay(hop_index).iter().for_each(|relay| self.record_symptom(now, relay, Symptom::Refused));
+                get_relay(hop_index).iter().for_each(|relay| self.network.record_symptom(now, relay, Symptom::Refused));
                 let state = &mut self.circuits[circuit];
                 (state.is_draining, state.move_at) = (true, move_at);
                 if hop_index == 0 {
-                    self.retire_entry(self.circuits[circuit].link);
-                    self.defer_replacement(now);
+                    self.network.retire_entry(self.circuits[circuit].link);
+                    self.network.defer_replacement(now);
                 }
                 self.sessions[key].retries.backoff = Backoff::default();
-                self.entries.invalidate_statuses(&self.sessions[key].route.site);
+                self.network.entries.invalidate_statuses(&self.sessions[key].route.site);
             }
             Notice::Overloaded { hop_index } => {
                 let relay = get_relay(hop_index);
-                relay.iter().for_each(|relay| self.record_symptom(now, relay, Symptom::Slow));
+                relay.iter().for_each(|relay| self.network.record_symptom(now, relay, Symptom::Slow));
                 let state = &mut self.circuits[circuit];
                 (state.history.shedding_relay, state.move_at) = (relay, move_at);
                 state.history.avoidance.set(now + SHED_TIME);
-                self.entries.invalidate_statuses(&self.sessions[key].route.site);
+                self.network.entries.invalidate_statuses(&self.sessions[key].route.site);
                 self.defer_review(now, key);
             }
         }
@@ -184,7 +190,7 @@ impl Client {
 
     pub(super) fn stop_accepting(&mut self, now: Instant, key: SessionKey) {
         if let Some(connector) = self.engine.sessions[key].peer.clone() {
-            self.record_symptom(now, &connector, Symptom::Unusable);
+            self.network.record_symptom(now, &connector, Symptom::Unusable);
         }
         self.reroute_streams(now, key);
     }
@@ -198,13 +204,13 @@ impl Client {
                 return now;
             }
             // On a link that is merely late, only an urgent build cannot afford to wait.
-            let is_failing =
-                self.is_link_failing(now, link) && (self.is_link_silent(link) || now >= self.get_urgent_time(now, key));
+            let is_failing = self.network.is_link_failing(now, link)
+                && (self.network.is_link_silent(link) || now >= self.get_urgent_time(now, key));
             // A link whose RTT exceeds the heartbeat's timeout is silent in every round trip.
-            let is_reply_due = self.links.get(link).is_none_or(|it| it.get_ping_age(now) > it.rtt() * 3 / 2);
-            if (is_failing && is_reply_due && self.is_online())
+            let is_reply_due = self.network.links.get(link).is_none_or(|it| it.get_ping_age(now) > it.rtt() * 3 / 2);
+            if (is_failing && is_reply_due && self.network.is_online())
                 || self.is_draining(build)
-                || self.has_faster_entry(now, link)
+                || self.network.has_faster_entry(now, link)
             {
                 self.remove_circuit(now, build, Reason::Finished);
                 self.defer_review(now, key);
@@ -216,8 +222,8 @@ impl Client {
         let mut next_deadline = Instant::NEVER;
         for subflow in subflows {
             let (SubflowState::Suspect(since), circuit) = (subflow.state, subflow.circuit) else { continue };
-            let is_responsive = self.get_health(now, self.circuits[circuit].link) == LinkHealth::Responsive;
-            let started_at = if is_responsive { since.max(self.get_last_silence()) } else { now };
+            let is_responsive = self.network.get_health(now, self.circuits[circuit].link) == LinkHealth::Responsive;
+            let started_at = if is_responsive { since.max(self.network.get_last_silence()) } else { now };
             let timeout = SUBFLOW_TIMEOUT + 2 * subflow.rtt();
             let report_at = if subflow.is_reported() { Instant::NEVER } else { started_at + timeout };
             let destroy_at = started_at.max(delivered_at.min(since + MAX_SATURATED_DELAY)) + timeout;
@@ -244,28 +250,37 @@ impl Client {
         tracing::debug!(event = "circuit_lost", detail = %teardown);
         // The long backoff of a standby must not delay a move that is already scheduled.
         let is_urgent = self.get_urgent_time(now, key) != Instant::NEVER;
-        let has_failed = |it: &Subflow| it.is_reported() || self.is_link_failing(now, self.circuits[it.circuit].link);
+        let has_failed =
+            |it: &Subflow| it.is_reported() || self.network.is_link_failing(now, self.circuits[it.circuit].link);
         let has_no_subflow = self.engine.sessions[key].subflows.iter().all(has_failed);
-        let is_site_unreachable = teardown.reason == Reason::RelayUnreachable && self.is_site_unreachable(now, key);
+        let target = self.sessions[key].get_target(&self.engine.sessions[key]);
+        let is_site_unreachable =
+            teardown.reason == Reason::RelayUnreachable && self.network.is_site_unreachable(now, target);
         let SessionState { route, excluded_connectors, .. } = &self.sessions[key];
         // A replica that is attached only to the entry relay has a path from another.
         let has_no_replica = teardown.reason == Reason::SiteOffline
             && !excluded_connectors.is_empty()
-            && self
-                .get_attached_connectors(&route.site)
-                .all(|name| excluded_connectors.contains(name) || self.select_last_relays(name).next().is_none());
+            && self.network.get_attached_connectors(&route.site).all(|name| {
+                excluded_connectors.contains(name) || self.network.select_last_relays(name).next().is_none()
+            });
         let is_full = teardown.reason == Reason::BufferLimit && self.sessions[key].token.is_none();
         let (session, state) = (&self.engine.sessions[key], &mut self.sessions[key]);
         let is_long_outage = session.is_parked() || session.is_closed() || state.predecessor.is_some();
         let demand = match is_long_outage {
             _ if !is_urgent => Demand::Standby,
-            // The queries of `request_observations` end this backoff when the connector is back.
+            // The queries of `request_answers` end this backoff when the connector is back.
             true if state.watch.is_connector_absent() || session.streams.is_empty() => Demand::Dormant,
             true => Demand::LongOutage,
             false if session.outage().is_none() || session.streams.is_empty() => Demand::Open,
             false => Demand::Resumption,
         };
-        state.retries.record_failure(now, (demand, has_detour), teardown, self.jitter.margin(), &mut self.rng);
+        state.retries.record_failure(
+            now,
+            (demand, has_detour),
+            teardown,
+            self.network.jitter.margin(),
+            &mut self.network.rng,
+        );
         let is_connector_missing = is_site_unreachable
             || matches!(
                 teardown.reason,
@@ -292,11 +307,21 @@ impl Client {
 
     /// Whether a node has refused a new session for lack of memory, and another path may have room.
     fn has_detour(&self, now: Instant, key: SessionKey, teardown: &Teardown) -> bool {
-        let (state, is_dialing) = (&self.sessions[key], self.links.iter().any(|(_, link)| !link.is_welcomed()));
+        let (state, is_dialing) = (&self.sessions[key], self.network.links.iter().any(|(_, link)| !link.is_welcomed()));
         // Path selection takes a node that has already failed only as a last resort.
         teardown.reason == Reason::BufferLimit
             && state.token.is_none()
             && state.retries.backoff.failure_count() < FULL_RELAY_ATTEMPT_COUNT
-            && teardown.reporter.as_ref().is_some_and(|node| is_dialing || !self.health.has_failed(now, node))
+            && teardown.reporter.as_ref().is_some_and(|node| is_dialing || !self.network.health.has_failed(now, node))
+    }
+
+    pub(super) fn handle_entry_revived(&mut self, now: Instant, id: LinkId) {
+        let circuits: Vec<_> = self.network.links.get(id).into_iter().flat_map(Link::circuits).collect();
+        for circuit in circuits {
+            let session = self.circuits.get(circuit).and_then(|state| self.engine.sessions.get(state.session));
+            if session.and_then(|session| session.find_subflow(circuit)).is_some_and(|subflow| subflow.is_suspect()) {
+                self.engine.probe_subflow(now, circuit);
+            }
+        }
     }
 }

@@ -19,8 +19,8 @@ use crate::{
 /// For one relay. Whatever has ended a new link would otherwise do so again, once per handshake.
 const MIN_REDIAL_INTERVAL: Duration = Duration::from_millis(500);
 const FAILURE_LIFETIME: Duration = Duration::from_secs(20);
-/// For slow relays and failed dials, which no report corrects.
-const LONG_LIFETIME: Duration = Duration::from_secs(60);
+/// For slow relays and subflows, moves and failed dials, which no report corrects.
+pub(super) const LONG_LIFETIME: Duration = Duration::from_secs(60);
 /// A failure's weight halves in this time, and a refusal no longer excludes its node.
 const HALF_LIFE: Duration = Duration::from_secs(3);
 /// Bounds the weight of a failure that keeps repeating, so that its edge gets another turn.

@@ -1,57 +1,58 @@
 //! The client: chooses entry relays, builds circuits, and keeps each session on those that work.
+//!
+//! | Layer | Modules | State |
+//! |---|---|---|
+//! | Streams that have not opened | `requests`, `opens` | A `Request` each |
+//! | Sessions and their circuits | `sessions`, `planning`, `builder`, `reviews`, `moves`, `failures`, `heartbeats` | A `SessionState` and a `CircuitState` each |
+//! | Relays and links | `network` | `Network`, which sees no session |
+//!
+//! `api` is the driver's interface. Every other module is a part that owns its state and cannot reach the `Client`.
 
+mod api;
 mod budget;
 mod builder;
-mod credentials;
 mod endorsements;
-mod entries;
 mod failures;
 mod health;
-mod inspect;
+mod heartbeats;
 mod jitter;
-mod lookups;
 mod moves;
+mod network;
 mod observations;
 mod opens;
+mod pings;
 mod planning;
 mod prebuilds;
-mod predecessors;
 mod refusals;
 mod requests;
 mod retries;
 mod reviews;
 mod risk;
-mod samples;
 mod sessions;
-mod sites;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use rand::{RngExt, SeedableRng, rngs::StdRng};
+use rand::{SeedableRng, rngs::StdRng};
 use slotmap::SecondaryMap;
-use weir_directory::{Directory, GroupId, Identity, Name, StatusTable};
+use weir_directory::{Directory, GroupId, Identity};
 
-pub(crate) use self::samples::SessionActivity;
+pub(crate) use self::api::SessionActivity;
 use self::{
-    budget::AttemptBudget,
+    api::SampleReply,
     builder::CircuitState,
     endorsements::Endorsements,
-    entries::Entries,
     failures::add_transit_time,
-    health::{HealthTable, Observation, Symptom},
-    inspect::Ping,
-    jitter::JitterEstimator,
-    lookups::Lookups,
+    network::{LinkDemand, Network},
     observations::RelayReports,
+    pings::Pings,
     prebuilds::SiteHistory,
     requests::{Request, Route},
-    samples::SampleReply,
     sessions::SessionState,
 };
 pub use self::{
-    inspect::{ClientSnapshot, LinkSnapshot, PingResult, SessionSnapshot},
+    api::{ClientSnapshot, LinkSnapshot, ProcessRecord, SessionSnapshot},
     moves::SubflowStatistics,
-    predecessors::ProcessRecord,
+    pings::PingResult,
 };
 use crate::{
     Instant, Node,
@@ -60,7 +61,7 @@ use crate::{
     handshake::StaticKey,
     link::{Connection, Incoming, LinkEvent, LinkId, LinkTable, Tuning},
     time::TimerQueue,
-    wire::{AccountId, CloseReason, Lane, Message, Payload, Reason, Signal, Teardown, Violation, read_message},
+    wire::{AccountId, CloseReason, Gossip, Lane, Message, Payload, Reason, Signal, Teardown, Violation, read_message},
 };
 
 const SETTLED_TICK_INTERVAL: Duration = Duration::from_secs(5);
@@ -98,24 +99,20 @@ pub struct Client {
     config: ClientConfig,
     identity: Arc<Identity>,
     static_key: StaticKey,
-    /// The driver is asking a controller for a new credential.
-    is_renewing: bool,
     /// From a relay that has refused the credential as outdated, until the driver takes them.
     newer_controllers: Option<Vec<String>>,
-    rng: StdRng,
     account: AccountId,
     /// See [`Self::set_process`].
     process: u64,
     is_record_changed: bool,
-    directory: Arc<Directory>,
-    statuses: StatusTable,
     groups: Vec<GroupId>,
     /// A relay's wall clock, and when it was read.
     relay_clock: Option<(u64, Instant)>,
 
-    links: LinkTable<CircuitKey>,
+    network: Network,
+    /// The directory that the statuses, sessions and requests were last checked against.
+    applied_directory: Option<Arc<Directory>>,
     engine: Engine,
-    entries: Entries,
     circuits: SecondaryMap<CircuitKey, CircuitState>,
     sessions: SecondaryMap<SessionKey, SessionState>,
     routes: BTreeMap<Route, Vec<SessionKey>>,
@@ -124,27 +121,18 @@ pub struct Client {
     /// Streams without a session, whose refusal a relay's newer directory may prevent.
     unresolved_streams: Vec<StreamKey>,
     site_history: SiteHistory,
-    lookups: Lookups,
     endorsements: Endorsements,
     relay_reports: RelayReports,
-    /// Sites that had no attached connector, and until when they are polled instead of built to.
-    offline_sites: BTreeMap<Name, Instant>,
     session_timers: TimerQueue<SessionKey>,
     /// For streams that have no session yet.
     memory_account: MemoryAccount,
     build_count: usize,
-    health: HealthTable,
-    attempts: AttemptBudget,
-    jitter: JitterEstimator,
-    pings: Vec<Ping>,
+    pings: Pings,
     sample_replies: Vec<SampleReply>,
     subflow_statistics: SubflowStatistics,
-    tick_at: Instant,
     advanced_at: Instant,
     /// The latest time for the next call of `advance`, unless this process is stopped.
     due_at: Instant,
-    /// When this process last continued after a suspension, or replaced a credential that had no link.
-    resumed_at: Instant,
 }
 
 impl Client {
@@ -173,111 +161,68 @@ impl Client {
             static_key: StaticKey::new(identity.keys.agreement),
             groups: identity.credential().groups.clone(),
             identity,
-            is_renewing: false,
             newer_controllers: None,
-            rng,
-            directory,
-            statuses: StatusTable::default(),
             relay_clock: None,
-            links: LinkTable::for_client(),
             memory_account: engine.create_account(),
             engine,
-            entries: Entries::default(),
+            network: Network::new(directory, config.tuning, rng),
+            applied_directory: None,
             circuits: SecondaryMap::new(),
             sessions: SecondaryMap::new(),
             routes: BTreeMap::new(),
             requests: SecondaryMap::new(),
             unresolved_streams: Vec::new(),
             site_history: SiteHistory::default(),
-            lookups: Lookups::default(),
             endorsements: Endorsements::default(),
             relay_reports: RelayReports::default(),
-            offline_sites: BTreeMap::new(),
             session_timers: TimerQueue::default(),
             build_count: 0,
-            health: HealthTable::default(),
-            attempts: AttemptBudget::default(),
-            jitter: JitterEstimator::default(),
-            pings: Vec::new(),
+            pings: Pings::default(),
             sample_replies: Vec::new(),
             subflow_statistics: SubflowStatistics::default(),
-            tick_at: Instant::ZERO,
             advanced_at: Instant::ZERO,
             due_at: Instant::NEVER,
-            resumed_at: Instant::ZERO,
             config,
         }
-    }
-
-    pub fn directory(&self) -> &Arc<Directory> {
-        &self.directory
-    }
-
-    /// Adopts a directory that reached this client another way, if it is newer.
-    pub fn set_directory(&mut self, directory: Arc<Directory>) {
-        if directory.version() > self.directory.version() {
-            self.directory = directory;
-            self.request_tick();
-        }
-    }
-
-    /// A generator for code that borrows the rest of the client. Its draws follow from the seed all the same.
-    fn fork_rng(&mut self) -> StdRng {
-        StdRng::seed_from_u64(self.rng.random())
-    }
-
-    fn request_tick(&mut self) {
-        self.tick_at = Instant::ZERO;
-    }
-
-    /// The next tick replaces an entry relay at which circuits fail.
-    fn record_observation(&mut self, now: Instant, observation: Observation) {
-        if self.directory.get_node(observation.to.as_str()).is_none() {
-            return;
-        }
-        if self.entries.contains_relay(&observation.to) {
-            self.request_tick();
-        }
-        self.health.record_observation(now, observation);
-    }
-
-    fn record_symptom(&mut self, now: Instant, node: &Name, symptom: Symptom) {
-        self.record_observation(now, Observation::at_node(node, symptom));
     }
 
     /// A running client advances at least once in each `SETTLED_TICK_INTERVAL`.
     fn detect_suspension(&mut self, now: Instant) {
         if now - std::mem::replace(&mut self.advanced_at, now) > SETTLED_TICK_INTERVAL + TIMEOUT_CHECK_INTERVAL {
-            self.resumed_at = now;
+            self.network.resumed_at = now;
         }
     }
 
     fn get_timer_deadline(&self) -> Instant {
-        self.tick_at.min(self.links.next_deadline())
+        self.network.tick_at.min(self.network.links.next_deadline())
     }
 
     fn update_margin(&mut self, now: Instant) {
-        if self.jitter.update_margin(now) {
+        if self.network.jitter.update_margin(now) {
             self.wake_all_sessions(now);
         }
-        self.links.set_reply_margin(self.jitter.margin());
+        self.network.links.set_reply_margin(self.network.jitter.margin());
     }
 
     fn run_tick(&mut self, now: Instant) {
         self.apply_directory(now);
-        self.offline_sites.retain(|_, until| now < *until);
-        self.statuses.remove_expired(crate::gossip::get_uptime(now));
-        self.health.remove_expired(now);
+        self.network.remove_expired(now);
         self.update_margin(now);
         self.update_heartbeats(now);
         self.record_session_use(now);
-        let entries_due_at = self.maintain_entries(now);
+        let preferred = self.sessions.keys().next().and_then(|key| self.engine.sessions[key].preferred());
+        let demand = LinkDemand {
+            has_sessions: !self.sessions.is_empty(),
+            is_urgent: self.sessions.keys().any(|key| now >= self.get_urgent_time(now, key)),
+            path: preferred.and_then(|subflow| self.circuits[subflow.circuit].path.as_ref()),
+        };
+        let entries_due_at = self.network.maintain_entries(now, demand);
         let requests_due_at = self.maintain_requests(now);
-        let is_settled = self.maintain_lookups(now) & self.maintain_pings(now);
-        self.tick_at = match is_settled {
-            false => self.jitter.get_poll_time(now),
-            true if self.attempts.is_congested(now) => {
-                self.attempts.get_congestion_end().min(now + SETTLED_TICK_INTERVAL)
+        let is_settled = self.maintain_lookups(now) & self.pings.advance(now, &self.network, &mut self.engine);
+        self.network.tick_at = match is_settled {
+            false => self.network.jitter.get_poll_time(now),
+            true if self.network.attempts.is_congested(now) => {
+                self.network.attempts.get_congestion_end().min(now + SETTLED_TICK_INTERVAL)
             }
             true => now + SETTLED_TICK_INTERVAL,
         }
@@ -289,9 +234,28 @@ impl Client {
         self.sessions.keys().collect::<Vec<_>>().into_iter().for_each(|key| self.wake_session(key, now));
     }
 
+    fn handle_answer(&mut self, now: Instant, link: LinkId, mut answer: Gossip) {
+        self.network.store_answer(now, link, &self.identity, &mut answer);
+        self.apply_directory(now);
+        self.update_margin(now);
+        self.record_observations(now, link, &answer);
+        (self.groups, self.relay_clock) = (answer.groups, Some((answer.unix_time, now)));
+        if self.network.finish_query(now, link, answer.is_draining) {
+            self.resolve_streams(now);
+            self.maintain_lookups(now);
+        }
+        self.continue_waiting_builds(now, link);
+        self.continue_reviews(now);
+    }
+
+    /// Returns whether no lookup and no deferred stream waits.
+    fn maintain_lookups(&mut self, now: Instant) -> bool {
+        self.network.query_directory(now, self.identity.credential(), self.get_latest_lookup_time(now))
+    }
+
     /// An error ends the circuit.
     fn handle_cells(&mut self, now: Instant, key: CircuitKey, lane: Lane, cells: &mut [Payload]) -> Result<(), Reason> {
-        let mut run = self.engine.start_run(&mut self.links, key, lane, cells)?;
+        let mut run = self.engine.start_run(&mut self.network.links, key, lane, cells)?;
         while let Some(body) = self.engine.read_body(key, &mut run)? {
             self.handle_body(now, key, lane, body.layer_index, &body.bytes)?;
         }
@@ -312,7 +276,10 @@ impl Client {
         let is_from_connector = hop_index == usize::from(crate::handshake::CONNECTOR_HOP_INDEX);
         while let Some((message, data)) = read_message(&mut body)? {
             match message {
-                Message::Pong { sent_at } if self.record_pong(now, key, hop_index, sent_at) || !is_from_connector => {}
+                Message::Pong { sent_at }
+                    if let path = self.circuits.get(key).and_then(|state| state.path.as_ref())
+                        && (self.pings.record_pong(now, (key, Instant::from_micros(sent_at)), path, hop_index)
+                            || !is_from_connector) => {}
                 Message::Extended { handshake } if !is_from_connector => {
                     self.handle_reply(now, key, hop_index + 1, handshake)?
                 }
@@ -323,7 +290,12 @@ impl Client {
                 // Only the connector's layer may speak about the session.
                 _ if !is_from_connector => return Err(Violation::UnexpectedMessage.into()),
                 Message::Endorsement(signed) if let Some(session) = self.circuits.get(key).map(|it| it.session) => {
-                    self.record_endorsement(now, session, signed.as_deref());
+                    self.endorsements.record_answer(
+                        now,
+                        &self.network.directory,
+                        &self.engine.sessions[session],
+                        signed.as_deref(),
+                    );
                     self.release_opens(now, session);
                 }
                 message => self.handle_message(now, key, lane, message, data)?,
@@ -355,19 +327,19 @@ impl Node for Client {
     type Circuit = CircuitKey;
 
     fn links(&mut self) -> &mut LinkTable<CircuitKey> {
-        self.engine.flush_wakes(&mut self.links);
-        &mut self.links
+        self.engine.flush_wakes(&mut self.network.links);
+        &mut self.network.links
     }
 
     fn advance(&mut self, now: Instant) -> bool {
         self.detect_suspension(now);
         // A deadline may have been canceled since the last call, or have been set in the past.
-        self.jitter.record_lateness(now, now - self.due_at.max(self.get_timer_deadline()));
-        self.links.handle_timeout(now);
+        self.network.jitter.record_lateness(now, now - self.due_at.max(self.get_timer_deadline()));
+        self.network.links.handle_timeout(now);
         self.process_link_events(now);
         self.engine.handle_timeout(now);
-        self.check_alternatives(now);
-        if now >= self.tick_at {
+        self.network.check_alternatives(now);
+        if now >= self.network.tick_at {
             self.run_tick(now);
         }
         while let Some((key, event)) = self.engine.session_events.pop_front() {
@@ -382,21 +354,26 @@ impl Node for Client {
                 self.maintain_session(now, key);
             }
         }
-        self.send_queries(now);
+        self.network.send_queries(now, |site| {
+            self.sessions.iter().any(|(key, it)| it.route.site == *site && self.engine.sessions[key].outage().is_some())
+        });
         self.process_link_events(now);
         self.due_at = self.get_timer_deadline().max(now);
         false
     }
 
     fn next_deadline(&self) -> Instant {
-        let own_deadline = if self.engine.session_events.is_empty() { self.tick_at } else { Instant::ZERO };
+        let own_deadline = if self.engine.session_events.is_empty() { self.network.tick_at } else { Instant::ZERO };
         let own_deadline = own_deadline.min(self.session_timers.next_deadline());
-        own_deadline.min(self.get_overdue_time()).min(self.links.next_deadline()).min(self.engine.next_deadline())
+        own_deadline
+            .min(self.network.get_overdue_time())
+            .min(self.network.links.next_deadline())
+            .min(self.engine.next_deadline())
     }
 
     fn poll_transmit(&mut self, now: Instant, link: LinkId, connection: Connection, buffer: &mut [u8]) -> usize {
-        self.engine.flush_wakes(&mut self.links);
-        self.links.poll_transmit(now, link, connection, buffer, &mut self.engine)
+        self.engine.flush_wakes(&mut self.network.links);
+        self.network.links.poll_transmit(now, link, connection, buffer, &mut self.engine)
     }
 
     fn handle_incoming(
@@ -409,7 +386,7 @@ impl Node for Client {
         match incoming {
             Incoming::Cells { circuit, lane, load, payloads, .. } => {
                 self.engine.record_path_load(now, circuit, load);
-                self.attempts.record_mark(now, load, &mut self.rng);
+                self.network.attempts.record_mark(now, load, &mut self.network.rng);
                 failure = self.handle_cells(now, circuit, lane, payloads).err().map(|reason| (circuit, reason));
             }
             Incoming::Created { circuit, handshake } => {
@@ -419,12 +396,21 @@ impl Node for Client {
             Incoming::Notice { circuit, notice } => self.handle_notice(now, circuit, notice),
             Incoming::Destroyed { circuits, teardown } => {
                 let teardown =
-                    add_transit_time(self.links.get(link).expect("the link has just delivered this"), teardown);
+                    add_transit_time(self.network.links.get(link).expect("the link has just delivered this"), teardown);
                 circuits.into_iter().for_each(|circuit| self.handle_circuit_lost(now, circuit, &teardown));
             }
-            Incoming::Welcome { .. } => self.handle_welcome(now, link),
-            Incoming::Gossip(gossip) => self.handle_gossip(now, link, *gossip),
-            Incoming::Update(update) => self.handle_update(now, *update),
+            Incoming::Welcome { .. } => {
+                if self.network.handle_welcome(now, link) {
+                    self.wake_all_sessions(now);
+                }
+                self.continue_reviews(now);
+            }
+            Incoming::Gossip(gossip) if gossip.is_notification => self.handle_notification(now, link),
+            Incoming::Gossip(gossip) => self.handle_answer(now, link, *gossip),
+            Incoming::Update(update) => {
+                self.network.handle_update(&self.identity, *update);
+                self.apply_directory(now);
+            }
             Incoming::Heartbeat(_) => {}
             Incoming::Create { .. } => return Err(CloseReason::Protocol(Violation::UnexpectedFrame)),
         }
@@ -436,19 +422,19 @@ impl Node for Client {
     }
 
     fn handle_descriptor_shortage(&mut self, now: Instant) {
-        self.close_useless_link(now);
+        self.network.close_useless_link(now);
     }
 
     fn handle_link_event(&mut self, now: Instant, id: LinkId, event: LinkEvent<CircuitKey>) {
-        self.request_tick();
+        self.network.request_tick();
         self.wake_all_sessions(now);
         match event {
-            LinkEvent::Connected => self.handle_entry_connected(now, id),
+            LinkEvent::Connected => self.network.handle_entry_connected(now, id),
             LinkEvent::Revived => self.handle_entry_revived(now, id),
             LinkEvent::Silent => self.handle_link_silent(now, id),
             LinkEvent::Closed { link, reason, is_remote } => {
                 link.refusal_head.iter().for_each(|head| self.record_refusal_head(head));
-                self.handle_entry_closed(now, id, &link, reason, is_remote);
+                self.network.handle_entry_closed(now, id, &link, reason, is_remote);
                 let circuit_reason = match reason {
                     CloseReason::Refused(error) => Reason::Refused(error),
                     CloseReason::Silent => Reason::ClientLinkSilent,

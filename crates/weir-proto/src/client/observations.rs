@@ -5,16 +5,15 @@ use std::{collections::BTreeMap, time::Duration};
 use rand::seq::IteratorRandom;
 use weir_directory::{AdmissionError, Name, RelayStatus, StatusBody, StatusTable};
 
-use super::Client;
+use super::network::{Network, SiteTarget};
 use crate::{
     Instant,
     endpoint::{
-        SessionKey,
+        Session,
         reset_rule::{DATING_ERROR, Observations, ShortageReport, find_relay_shortage},
     },
     gossip::get_uptime,
     link::{LinkHealth, LinkId},
-    time::Backoff,
     wire::{Gossip, PATH_RELAY_COUNT, Reason},
 };
 
@@ -42,12 +41,53 @@ impl RelayReports {
     fn is_refuted(&self, shortage: &ShortageReport) -> bool {
         self.answer_times.iter().any(|(relay, &answered_at)| shortage.is_refuted_by(relay, answered_at))
     }
+
+    /// The relay of `link` has sent `answer`. If a stream `is_at_risk`, dials relays that a shortage leaves out. One that
+    /// answers shows a partition, for which no stream is reset.
+    pub fn record_answer(
+        &mut self,
+        now: Instant,
+        network: &mut Network,
+        link: LinkId,
+        answer: &Gossip,
+        is_at_risk: bool,
+    ) {
+        let Some(relay) = network.links.get(link).map(|link| link.peer().name.clone()) else { return };
+        let shortage = answer.relay_shortage.clone().map(|shortage| ShortageReport::new(now, shortage));
+        self.answer_times.insert(relay, now);
+        if let Some(shortage) = shortage.as_ref().filter(|it| is_at_risk && !self.is_refuted(it)) {
+            let relays = network.directory.enrolled_relays().map(|(name, _)| name).filter(|name| {
+                !shortage.is_working(name)
+                    && !network.entries.contains_relay(name)
+                    && network.health.is_dial_due(now, name)
+            });
+            for name in relays.cloned().sample(&mut network.rng, SHORTAGE_CHECK_COUNT) {
+                network.request_entry(now, &name);
+            }
+        }
+        self.answers.retain(|&id, _| network.links.get(id).is_some());
+        self.answers.insert(
+            link,
+            RelayReport { received_at: now, shortage, unreachable_count: answer.unreachable_relays.len() },
+        );
+    }
+
+    /// Returns since when fewer than three relays have worked, by the answers from `oldest_time` on.
+    fn find_shortage(&self, now: Instant, network: &Network, oldest_time: Instant) -> Option<Instant> {
+        let (links, relays): (Vec<_>, Vec<_>) = select_heard_links(now, network).unzip();
+        let has_spare_relay = network.directory.enrolled_relays().nth(PATH_RELAY_COUNT).is_some();
+        let shortages = links.iter().filter_map(|id| self.answers.get(id)).map(|report| {
+            let shortage = report.shortage.as_ref().filter(|_| report.received_at >= oldest_time);
+            shortage.filter(|shortage| !has_spare_relay || !self.is_refuted(shortage))
+        });
+        find_relay_shortage(&relays, shortages, has_spare_relay)
+    }
 }
 
 struct RelayReport {
     received_at: Instant,
     shortage: Option<ShortageReport>,
-    unreachable_relays: Vec<Name>,
+    unreachable_count: usize,
 }
 
 /// One session's queries, and what the last answer said about its connector.
@@ -75,6 +115,126 @@ impl ConnectorWatch {
     /// Whether no relay has the connector, so that a build would fail.
     pub fn is_connector_absent(&self) -> bool {
         matches!(self.presence, Presence::Unknown | Presence::Lost { .. })
+    }
+
+    /// Whether the session builds no circuit until a notification or an answer shows its connector.
+    pub fn is_awaiting_connector(&self, network: &Network) -> bool {
+        self.subscribed_links.iter().any(|&link| !network.is_link_silent(link))
+    }
+
+    /// Forgets what was observed in the outage that has just ended.
+    pub fn clear_outage(&mut self) {
+        *self = Self { process: self.process, ..Self::default() };
+    }
+
+    /// The relay of `link` has answered a query for the site of `session`. Returns whether its connector has returned.
+    pub fn record_answer(
+        &mut self,
+        now: Instant,
+        network: &Network,
+        (link, answer): (LinkId, &Gossip),
+        session: &Session,
+        target: SiteTarget<'_>,
+    ) -> bool {
+        let (Some(outage), Some(connector), Some(process), Some(entry)) =
+            (session.outage(), &session.peer, self.process, network.links.get(link))
+        else {
+            return false;
+        };
+        let view = StatusView { now, statuses: &network.statuses, unreachable_relays: &answer.unreachable_relays };
+        let was_absent = self.is_connector_absent();
+        self.presence = view.find_presence(connector, process, outage.answered_at.max(process.1));
+        let is_absent = self.is_connector_absent();
+        // A relay behind a partition would not learn of the connector's return.
+        let is_subscribed = is_absent
+            && answer.query_sites.contains(target.site)
+            && (!network.is_cut_off(now, target, &entry.peer().name) || network.is_site_unreachable(now, target));
+        self.subscribed_links.retain(|&other| is_absent && other != link && network.links.get(other).is_some());
+        self.subscribed_links.extend(is_subscribed.then_some(link));
+        let replicas = network.directory.mesh().get_connectors(target.site);
+        let has_replica = |signed_since| replicas.iter().any(|replica| view.is_attached(replica, signed_since));
+        self.is_replica_confirmed = has_replica(outage.failed_at);
+        let since = self.replica_only_since.filter(|_| now - self.answered_at < MAX_ANSWER_GAP);
+        let first_time = if session.is_parked() { now } else { outage.failed_at };
+        self.replica_only_since = (is_absent && has_replica(Instant::ZERO)).then(|| since.unwrap_or(first_time));
+        self.answered_at = now;
+        was_absent && !is_absent
+    }
+
+    /// The relay of `link` has sent its notification. The next query is due at `poll_at`.
+    pub fn end_subscription(&mut self, link: LinkId, poll_at: Instant) {
+        self.subscribed_links.retain(|&other| other != link);
+        self.poll_at = poll_at;
+    }
+
+    /// Asks the entry relays what they know of the outage of `session`. Returns when to ask again.
+    pub fn request_answers(
+        &mut self,
+        now: Instant,
+        network: &mut Network,
+        reports: &RelayReports,
+        (session, site): (&Session, &Name),
+        has_build: bool,
+    ) -> Instant {
+        let Some(outage) = session.outage().filter(|_| !session.streams.is_empty()) else { return Instant::NEVER };
+        // Each entry relay is asked, so that none can withhold the notification alone.
+        let heard_links = select_heard_links(now, network).map(|(id, _)| id);
+        let unsubscribed: Vec<_> = heard_links.filter(|it| !self.subscribed_links.contains(it)).collect();
+        // A row of the reset rule counts only while answers keep confirming it.
+        let has_reset_row = self.is_replica_only()
+            || matches!(self.presence, Presence::Lost { is_closed: true, .. })
+            || reports.answers.values().any(|it| it.shortage.is_some());
+        if unsubscribed.is_empty() && self.is_awaiting_connector(network) && (session.is_closed() || !has_reset_row) {
+            return Instant::NEVER;
+        }
+        if now < self.poll_at {
+            return self.poll_at;
+        }
+        // A build that fails asks for statuses itself, and on a slow link further answers would delay one that does not.
+        let is_connector_in_doubt = self.is_connector_absent()
+            || (outage.cause.reason == Reason::ConnectorLinkLost && !session.is_parked())
+            || (!has_build && (session.is_parked() || session.is_closed()));
+        let links = match self.is_connector_absent() && !unsubscribed.is_empty() {
+            true => unsubscribed,
+            false => Vec::from_iter(is_connector_in_doubt.then(|| network.select_any_entry(now)).flatten()),
+        };
+        links.into_iter().for_each(|link| network.entries.request_statuses(now, link, site, MIN_POLL_INTERVAL / 2));
+        // Only a network with at most one relay to spare can be short of relays unnoticed.
+        let unreachable_count = reports.answers.values().map(|it| it.unreachable_count).max().unwrap_or(0);
+        if !session.is_closed()
+            && network.directory.enrolled_relays().nth(PATH_RELAY_COUNT + 1 + unreachable_count).is_none()
+        {
+            network.entries.request_directories(None);
+        }
+        self.poll_at = now + get_poll_interval(now, session);
+        self.poll_at
+    }
+
+    pub fn collect_observations(
+        &self,
+        now: Instant,
+        network: &Network,
+        reports: &RelayReports,
+        session: &Session,
+    ) -> Observations {
+        let is_revoked = session.subflows.is_empty() && network.refusal() == Some(AdmissionError::Revoked);
+        let end_reason = is_revoked
+            .then_some(Reason::Refused(AdmissionError::Revoked))
+            .or((self.presence == Presence::Restarted).then_some(Reason::StreamUnknown));
+        if session.is_closed() {
+            return Observations { end_reason, ..Observations::default() };
+        }
+        let oldest_time = now - (get_poll_interval(now, session) + ANSWER_MARGIN);
+        let is_current = self.answered_at >= oldest_time;
+        Observations {
+            end_reason,
+            relay_shortage_since: reports.find_shortage(now, network, oldest_time),
+            connector_closed_at: match self.presence {
+                Presence::Lost { lost_at, is_closed: true } if is_current => Some(lost_at),
+                _ => None,
+            },
+            replica_only_since: self.replica_only_since.filter(|_| is_current && self.is_replica_confirmed),
+        }
     }
 }
 
@@ -144,168 +304,13 @@ impl StatusView<'_> {
     }
 }
 
-impl Client {
-    /// The entry relay of `link` has answered a query for `sites`, and its statuses have been stored.
-    pub(super) fn record_observations(&mut self, now: Instant, link: LinkId, sites: &[Name], answer: &Gossip) {
-        let Some(relay) = self.links.get(link).map(|link| link.peer().name.clone()) else { return };
-        let shortage = answer.relay_shortage.clone().map(|shortage| ShortageReport::new(now, shortage));
-        let unreachable_relays = answer.unreachable_relays.as_slice();
-        self.relay_reports.answer_times.insert(relay.clone(), now);
-        // A relay behind a partition would not learn of the connector's return.
-        let is_informed = |&key: &SessionKey| {
-            answer.query_sites.contains(&self.sessions[key].route.site)
-                && (!self.is_cut_off(now, key, &relay) || self.is_site_unreachable(now, key))
-        };
-        let subscribed_sessions: Vec<_> = self.sessions.keys().filter(is_informed).collect();
-        shortage.iter().for_each(|shortage| self.check_shortage(now, shortage));
-        let reports = &mut self.relay_reports.answers;
-        reports.retain(|&id, _| self.links.get(id).is_some());
-        reports.insert(link, RelayReport { received_at: now, shortage, unreachable_relays: unreachable_relays.into() });
-        let view = StatusView { now, statuses: &self.statuses, unreachable_relays };
-        for (key, state) in &mut self.sessions {
-            let (session, watch) = (&self.engine.sessions[key], &mut state.watch);
-            let (Some(outage), Some(connector), Some(process)) = (session.outage(), &session.peer, watch.process)
-            else {
-                continue;
-            };
-            self.session_timers.schedule(key, &mut state.queued_deadline, now);
-            if !sites.contains(&state.route.site) {
-                continue;
-            }
-            let was_absent = watch.is_connector_absent();
-            watch.presence = view.find_presence(connector, process, outage.answered_at.max(process.1));
-            if was_absent && !watch.is_connector_absent() {
-                state.retries.backoff = Backoff::default();
-            }
-            let is_absent = watch.is_connector_absent();
-            watch.subscribed_links.retain(|&other| is_absent && other != link && self.links.get(other).is_some());
-            watch.subscribed_links.extend((is_absent && subscribed_sessions.contains(&key)).then_some(link));
-            let replicas = self.directory.mesh().get_connectors(&state.route.site);
-            let has_replica = |signed_since| replicas.iter().any(|replica| view.is_attached(replica, signed_since));
-            let is_replica_only = watch.is_connector_absent() && has_replica(Instant::ZERO);
-            watch.is_replica_confirmed = has_replica(outage.failed_at);
-            let since = watch.replica_only_since.filter(|_| now - watch.answered_at < MAX_ANSWER_GAP);
-            let first_time = if session.is_parked() { now } else { outage.failed_at };
-            watch.replica_only_since = is_replica_only.then(|| since.unwrap_or(first_time));
-            watch.answered_at = now;
-        }
-    }
+fn select_heard_links(now: Instant, network: &Network) -> impl Iterator<Item = (LinkId, &Name)> {
+    let heard =
+        network.links.iter().filter(move |(_, it)| it.is_welcomed() && it.get_health(now) == LinkHealth::Responsive);
+    heard.map(|(id, link)| (id, &link.peer().name))
+}
 
-    /// Ends the subscriptions on `link`. Sessions that nothing waits for ask again a little later, since all of the site's
-    /// clients get the notification at once.
-    pub(super) fn handle_notification(&mut self, now: Instant, link: LinkId) {
-        for (key, state) in self.sessions.iter_mut().filter(|(_, it)| it.watch.subscribed_links.contains(&link)) {
-            let is_awaited = self.engine.sessions[key].has_undelivered_data();
-            let poll_at = now + if is_awaited { Duration::ZERO } else { self.engine.get_idle_delay(now, key, now) };
-            state.watch.subscribed_links.retain(|&other| other != link);
-            state.watch.poll_at = poll_at;
-            self.session_timers.schedule(key, &mut state.queued_deadline, poll_at);
-        }
-        self.entries.invalidate_link(link);
-    }
-
-    /// Whether the session builds no circuit until a notification or an answer shows its connector.
-    pub(super) fn is_awaiting_connector(&self, key: SessionKey) -> bool {
-        self.sessions[key].watch.subscribed_links.iter().any(|&link| !self.is_link_silent(link))
-    }
-
-    /// Dials relays that `shortage` leaves out. One that answers shows a partition, for which no stream is reset.
-    fn check_shortage(&mut self, now: Instant, shortage: &ShortageReport) {
-        let is_at_risk = self.engine.sessions.values().any(|it| it.outage().is_some() && !it.streams.is_empty());
-        if !is_at_risk || self.relay_reports.is_refuted(shortage) {
-            return;
-        }
-        let relays = self.directory.enrolled_relays().map(|(name, _)| name).filter(|name| {
-            !shortage.is_working(name) && !self.entries.contains_relay(name) && self.health.is_dial_due(now, name)
-        });
-        for name in relays.cloned().sample(&mut self.rng, SHORTAGE_CHECK_COUNT) {
-            self.request_entry(now, &name);
-        }
-    }
-
-    /// Forgets what was observed in the outage that has just ended.
-    pub(super) fn clear_observations(&mut self, key: SessionKey) {
-        let watch = &mut self.sessions[key].watch;
-        *watch = ConnectorWatch { process: watch.process, ..ConnectorWatch::default() };
-    }
-
-    fn get_poll_interval(&self, now: Instant, key: SessionKey) -> Duration {
-        let session = &self.engine.sessions[key];
-        let age = session.outage().map_or(Duration::ZERO, |outage| now - outage.failed_at);
-        (age / 8)
-            .clamp(MIN_POLL_INTERVAL, if session.is_closed() { MAX_CLOSED_POLL_INTERVAL } else { MAX_POLL_INTERVAL })
-    }
-
-    /// Asks the entry relays what they know of the session's outage. Returns when to ask again.
-    pub(super) fn request_observations(&mut self, now: Instant, key: SessionKey) -> Instant {
-        let (session, state) = (&self.engine.sessions[key], &self.sessions[key]);
-        let Some(outage) = session.outage().filter(|_| !session.streams.is_empty()) else { return Instant::NEVER };
-        // Each entry relay is asked, so that none can withhold the notification alone.
-        let heard =
-            self.links.iter().filter(|(_, it)| it.is_welcomed() && it.get_health(now) == LinkHealth::Responsive);
-        let unsubscribed: Vec<_> =
-            heard.map(|(id, _)| id).filter(|it| !state.watch.subscribed_links.contains(it)).collect();
-        // A row of the reset rule counts only while answers keep confirming it.
-        let has_reset_row = state.watch.is_replica_only()
-            || matches!(state.watch.presence, Presence::Lost { is_closed: true, .. })
-            || self.relay_reports.answers.values().any(|it| it.shortage.is_some());
-        if unsubscribed.is_empty() && self.is_awaiting_connector(key) && (session.is_closed() || !has_reset_row) {
-            return Instant::NEVER;
-        }
-        if now < state.watch.poll_at {
-            return state.watch.poll_at;
-        }
-        // A build that fails asks for statuses itself, and on a slow link further answers would delay one that does not.
-        let is_connector_in_doubt = state.watch.is_connector_absent()
-            || (outage.cause.reason == Reason::ConnectorLinkLost && !session.is_parked())
-            || (state.builds.is_empty() && (session.is_parked() || session.is_closed()));
-        let links = match state.watch.is_connector_absent() && !unsubscribed.is_empty() {
-            true => unsubscribed,
-            false => is_connector_in_doubt.then(|| self.select_any_entry(now)).flatten().into_iter().collect(),
-        };
-        for link in links {
-            self.entries.request_statuses(now, link, &state.route.site, MIN_POLL_INTERVAL / 2);
-        }
-        // Only a network with at most one relay to spare can be short of relays unnoticed.
-        let unreachable_count = self.relay_reports.answers.values().map(|it| it.unreachable_relays.len()).max();
-        if !session.is_closed()
-            && self.directory.enrolled_relays().nth(PATH_RELAY_COUNT + 1 + unreachable_count.unwrap_or(0)).is_none()
-        {
-            self.entries.request_directories(None);
-        }
-        let poll_at = now + self.get_poll_interval(now, key);
-        self.sessions[key].watch.poll_at = poll_at;
-        poll_at
-    }
-
-    pub(super) fn collect_observations(&self, now: Instant, key: SessionKey) -> Observations {
-        let (session, watch) = (&self.engine.sessions[key], &self.sessions[key].watch);
-        let is_revoked = session.subflows.is_empty() && self.refusal() == Some(AdmissionError::Revoked);
-        let end_reason = is_revoked
-            .then_some(Reason::Refused(AdmissionError::Revoked))
-            .or((watch.presence == Presence::Restarted).then_some(Reason::StreamUnknown));
-        if session.is_closed() {
-            return Observations { end_reason, ..Observations::default() };
-        }
-        let oldest_time = now - (self.get_poll_interval(now, key) + ANSWER_MARGIN);
-        let heard =
-            self.links.iter().filter(|(_, it)| it.is_welcomed() && it.get_health(now) == LinkHealth::Responsive);
-        let (heard_links, heard_relays): (Vec<_>, Vec<_>) = heard.map(|(id, link)| (id, &link.peer().name)).unzip();
-        let reports = heard_links.iter().filter_map(|id| self.relay_reports.answers.get(id));
-        let has_spare_relay = self.directory.enrolled_relays().nth(PATH_RELAY_COUNT).is_some();
-        let shortages = reports.map(|report| {
-            let shortage = report.shortage.as_ref().filter(|_| report.received_at >= oldest_time);
-            shortage.filter(|shortage| !has_spare_relay || !self.relay_reports.is_refuted(shortage))
-        });
-        let is_current = watch.answered_at >= oldest_time;
-        Observations {
-            end_reason,
-            relay_shortage_since: find_relay_shortage(&heard_relays, shortages, has_spare_relay),
-            connector_closed_at: match watch.presence {
-                Presence::Lost { lost_at, is_closed: true } if is_current => Some(lost_at),
-                _ => None,
-            },
-            replica_only_since: watch.replica_only_since.filter(|_| is_current && watch.is_replica_confirmed),
-        }
-    }
+fn get_poll_interval(now: Instant, session: &Session) -> Duration {
+    let age = session.outage().map_or(Duration::ZERO, |outage| now - outage.failed_at);
+    (age / 8).clamp(MIN_POLL_INTERVAL, if session.is_closed() { MAX_CLOSED_POLL_INTERVAL } else { MAX_POLL_INTERVAL })
 }

@@ -30,11 +30,11 @@ impl Client {
             // Without subflows nothing leaves before a handshake.
             !session.subflows.is_empty() && (session.outage().is_some() || session.subflows.iter().all(is_doubtful))
         };
-        let is_doubtful = is_unproven(self.resumed_at);
+        let is_doubtful = is_unproven(self.network.resumed_at);
         // `Open`s must leave in the order of their indexes.
         let is_held =
             self.has_held_opens(key) || is_doubtful || is_unproven(now - (ANSWER_LIFETIME + 2 * session.rtt()));
-        let is_held = is_held || !self.is_connector_confirmed(now, key);
+        let is_held = is_held || !self.endorsements.is_confirmed(now, session);
         self.engine.streams[stream].is_open_held = is_held;
         self.engine.attach_stream(now, stream, key, session.next_stream_index);
         if is_held {
@@ -47,7 +47,7 @@ impl Client {
     pub(super) fn probe_session(&mut self, now: Instant, key: SessionKey) {
         for circuit in self.engine.sessions[key].subflows.iter().map(|subflow| subflow.circuit).collect::<Vec<_>>() {
             self.engine.probe_subflow(now, circuit);
-            self.links.check_liveness(now, self.circuits[circuit].link);
+            self.network.links.check_liveness(now, self.circuits[circuit].link);
             self.wake_session(key, now);
         }
     }
@@ -60,7 +60,7 @@ impl Client {
     pub(super) fn release_opens(&mut self, now: Instant, key: SessionKey) {
         if self.engine.sessions.get(key).is_none_or(|it| it.outage().is_some())
             || !self.has_held_opens(key)
-            || !self.is_connector_confirmed(now, key)
+            || !self.endorsements.is_confirmed(now, &self.engine.sessions[key])
         {
             return;
         }
@@ -99,9 +99,9 @@ impl Client {
     pub(super) fn review_opens(&mut self, now: Instant, key: SessionKey) -> Instant {
         let (session, state) = (&self.engine.sessions[key], &self.sessions[key]);
         let has_alternative = session.outage().is_some()
-            && self.is_online()
+            && self.network.is_online()
             && session.streams.values().any(|&stream| self.is_repeatable(stream))
-            && self.get_attached_connectors(&state.route.site).any(|name| Some(name) != session.peer.as_ref());
+            && self.network.get_attached_connectors(&state.route.site).any(|name| Some(name) != session.peer.as_ref());
         let state = &mut self.sessions[key];
         state.withdraw_at = has_alternative.then(|| state.withdraw_at.unwrap_or(now + RESUME_TIMEOUT));
         match state.withdraw_at {

@@ -2,18 +2,18 @@
 
 use std::time::Duration;
 
-use weir_directory::{
-    Name,
-    path::{Path, PathModel},
-};
+use weir_directory::{Name, path::PathModel};
 
 use super::{Client, TIMEOUT_CHECK_INTERVAL, budget::Priority, moves::MIN_BYPASS_DELAY, risk::SUSPECT_OVERLAP};
 use crate::{
     Instant,
     endpoint::{MAX_SUBFLOW_COUNT, SessionKey, Subflow, SubflowState, timeouts::RESUME_TIMEOUT},
+    link::LinkId,
     wire::Teardown,
 };
 
+/// How often the statuses of a site without connectors are requested while streams wait for it.
+const OFFLINE_POLL_INTERVAL: Duration = Duration::from_millis(250);
 const IDLE_BYPASS_DELAY: Duration = Duration::from_secs(1);
 const BYPASS_MEMORY: Duration = Duration::from_secs(10);
 /// Each starts only when the one before it has stalled. Two degraded relays can hold up several.
@@ -32,12 +32,13 @@ impl Client {
         let crosses_failed_relay = |subflow: &Subflow| {
             let worked_at = self.circuits[subflow.circuit].stage_started_at.max(subflow.answered_at);
             let mut relays = self.get_path(subflow.circuit).into_iter().flat_map(|path| &path.relays);
-            relays.any(|relay| self.health.has_gone_silent_since(now, relay, worked_at.max(now - RESUME_TIMEOUT)))
+            relays
+                .any(|relay| self.network.health.has_gone_silent_since(now, relay, worked_at.max(now - RESUME_TIMEOUT)))
         };
         let is_degraded = self.sessions[key].retries.allows_bypass(now) && self.is_session_degraded(now, key);
         let get_time = |subflow: &Subflow| match subflow.state {
             _ if self.is_draining(subflow.circuit) => self.circuits[subflow.circuit].move_at,
-            _ if subflow.is_reported() || self.is_link_failing(now, self.circuits[subflow.circuit].link) => {
+            _ if subflow.is_reported() || self.network.is_link_failing(now, self.circuits[subflow.circuit].link) => {
                 Instant::ZERO
             }
             _ if is_interrupted && crosses_failed_relay(subflow) => Instant::ZERO,
@@ -50,7 +51,7 @@ impl Client {
 
     /// Starts the build that the session needs next, if any. Returns when to decide again.
     pub(super) fn plan_builds(&mut self, now: Instant, key: SessionKey) -> Instant {
-        if self.is_awaiting_connector(key) {
+        if self.sessions[key].watch.is_awaiting_connector(&self.network) {
             // Its streams wait for the reset rule, and new ones go to a replica.
             if self.sessions[key].is_accepting {
                 self.stop_accepting(now, key);
@@ -61,17 +62,22 @@ impl Client {
             self.sessions[key].retries.record_degradation(now);
         }
         // For a further one, the connector would destroy a subflow that is only late, and that the session may move to.
-        let may_work = |it: &&Subflow| !it.is_reported() && !self.is_link_failing(now, self.circuits[it.circuit].link);
+        let may_work =
+            |it: &&Subflow| !it.is_reported() && !self.network.is_link_failing(now, self.circuits[it.circuit].link);
         if self.engine.sessions[key].subflows.iter().filter(may_work).count() + self.sessions[key].builds.len()
             >= MAX_SUBFLOW_COUNT
         {
-            return self.jitter.get_poll_time(now);
+            return self.network.jitter.get_poll_time(now);
         }
         let urgent_at = self.get_urgent_time(now, key);
         if now >= urgent_at {
             self.start_urgent_build(now, key, urgent_at);
             // Each event of a link wakes all sessions.
-            return if self.is_online() { self.jitter.get_poll_time(now) } else { now + TIMEOUT_CHECK_INTERVAL };
+            return if self.network.is_online() {
+                self.network.jitter.get_poll_time(now)
+            } else {
+                now + TIMEOUT_CHECK_INTERVAL
+            };
         }
         urgent_at.min(self.continue_review(now, key))
     }
@@ -80,7 +86,7 @@ impl Client {
         let (state, session) = (&self.sessions[key], &self.engine.sessions[key]);
         // Only the first build of a session that has no working circuit is free.
         let is_additional = !state.builds.is_empty() || (session.outage().is_none() && state.token.is_some());
-        let has_token = now >= self.attempts.get_ready_time(now, Priority::Urgent);
+        let has_token = now >= self.network.attempts.get_ready_time(now, Priority::Urgent);
         // Two builds of a new session could reach different connectors.
         let is_first_pending = state.token.is_none() && !state.builds.is_empty();
         if !state.retries.backoff.is_due(now)
@@ -100,29 +106,32 @@ impl Client {
         if pending.is_some() && state.builds.len() == 1 && state.retries.backoff.failure_count() == 0 {
             return;
         }
-        let (mut rng, model) = (self.fork_rng(), self.create_urgent_model(now, key));
-        let Some(link) = self.select_entry(now, &model) else { return };
+        let (mut rng, model) = (self.network.fork_rng(), self.create_urgent_model(now, key));
+        let Some(link) = self.network.select_entry(now, &model) else { return };
         let get_overlap =
-            |id| self.links.get(id).map_or(0, |it| model.rate_entry(&it.peer().name).risk.failure_overlap);
+            |id| self.network.links.get(id).map_or(0, |it| model.rate_entry(&it.peer().name).risk.failure_overlap);
         let is_outdone = pending
             .is_none_or(|it| get_overlap(self.circuits[it].link) >= get_overlap(link).saturating_add(SUSPECT_OVERLAP));
         // Even the best entry relay may be the cause. No build waits for another, since it may not be.
-        let may_dial = get_overlap(link) >= SUSPECT_OVERLAP && has_token && !self.attempts.is_congested(now);
-        let better_entry = may_dial.then(|| self.find_better_entry(now, &model, link, &mut rng)).flatten();
+        let may_dial = get_overlap(link) >= SUSPECT_OVERLAP && has_token && !self.network.attempts.is_congested(now);
+        let better_entry = may_dial.then(|| self.network.find_better_entry(now, &model, link, &mut rng)).flatten();
         drop(model);
         // If this client's own network is down, the subflows that it has will be the first to work again.
         let is_heard = self
+            .network
             .links
             .get(link)
             .is_some_and(|link| link.last_received_at() + link.rtt() >= urgent_at && !link.is_overdue(now));
-        if self.entries.is_retiring(link) || (!self.engine.sessions[key].subflows.is_empty() && !is_heard) {
-            return self.links.check_liveness(now, link);
+        if self.network.entries.is_retiring(link) || (!self.engine.sessions[key].subflows.is_empty() && !is_heard) {
+            return self.network.links.check_liveness(now, link);
         }
-        if self.is_site_offline(now, key) {
+        // A session that has a connector never polls, because its streams have no round trip to spare.
+        if self.engine.sessions[key].peer.is_none() && self.network.is_site_offline(now, &self.sessions[key].route.site)
+        {
             return self.poll_offline_site(now, key, link);
         }
-        if let Some(name) = better_entry.filter(|name| !self.is_awaiting_welcome(name)) {
-            self.request_entry(now, &name);
+        if let Some(name) = better_entry.filter(|name| !self.network.is_awaiting_welcome(name)) {
+            self.network.request_entry(now, &name);
         }
         if !is_outdone || self.sessions[key].builds.len() >= MAX_URGENT_BUILD_COUNT {
             return;
@@ -138,7 +147,12 @@ impl Client {
 
     /// One attempt by each session costs as much as one dial, since a failure may affect all of them at once.
     pub(super) fn spend_session_token(&mut self, now: Instant, priority: Priority) {
-        self.attempts.spend_tokens(now, priority, 1.0 / self.sessions.len().max(1) as f64, &mut self.rng);
+        self.network.attempts.spend_tokens(
+            now,
+            priority,
+            1.0 / self.sessions.len().max(1) as f64,
+            &mut self.network.rng,
+        );
     }
 
     fn record_bypass(&mut self, now: Instant, key: SessionKey) {
@@ -167,19 +181,22 @@ impl Client {
         let session = &self.engine.sessions[key];
         let failing = session.subflows.iter().filter(|subflow| !self.is_draining(subflow.circuit));
         let others = failing.filter_map(|subflow| self.get_path(subflow.circuit)).collect();
-        let view = self.create_risk_view(now, Some(self.list_late_circuits(now, key)));
-        PathModel::new(&self.directory, &self.statuses, others, true, move |entry, relay| view.rate_relay(entry, relay))
+        let view = self.network.create_risk_view(now, Some(self.list_late_circuits(now, key)));
+        PathModel::new(&self.network.directory, &self.network.statuses, others, true, move |entry, relay| {
+            view.rate_relay(entry, relay)
+        })
     }
 
-    pub(super) fn create_model<'a>(
-        &'a self,
-        now: Instant,
-        others: Vec<&'a Path>,
-        avoids_regions: bool,
-        is_urgent: bool,
-    ) -> PathModel<'a> {
-        let view = self.create_risk_view(now, is_urgent.then(Vec::new));
-        let get_risk = move |entry: &_, relay: &_| view.rate_relay(entry, relay);
-        PathModel::new(&self.directory, &self.statuses, others, avoids_regions, get_risk)
+    /// Replaces a build that would cost the entry relay a handshake. All sessions to the site share the query.
+    fn poll_offline_site(&mut self, now: Instant, key: SessionKey, link: LinkId) {
+        let site = &self.sessions[key].route.site;
+        self.network.entries.request_statuses(now, link, site, OFFLINE_POLL_INTERVAL);
+        if self.network.entries.is_awaiting_statuses(link, site) {
+            self.network.links.check_liveness(now, link);
+        } else {
+            let reason = self.network.record_offline_site(now, &site.clone());
+            self.network.entries.record_build_failure(now, link);
+            self.record_build_failure(now, key, &Teardown::new(reason), false);
+        }
     }
 }

@@ -6,12 +6,16 @@ use std::{collections::BTreeMap, time::Duration};
 
 use weir_directory::{AdmissionError, Name};
 
-use crate::Instant;
+use crate::{Instant, wire::Reason};
 
 /// One relay with a wrong clock or directory must not end anything. Every network has this many relays.
 pub(super) const REFUSAL_QUORUM: usize = 3;
 /// A relay that admits the client this soon after another's refusal may not have heard of a revocation yet.
 const RECENT_TIME: Duration = Duration::from_secs(2);
+
+pub(super) fn is_outdated(error: AdmissionError) -> bool {
+    Reason::Refused(error).is_outdated_credential()
+}
 
 #[derive(Debug, Default)]
 pub(super) struct Refusals {

@@ -4,28 +4,25 @@ mod open_backoff;
 
 use std::time::Duration;
 
-use weir_directory::{Destination, Name, Protocol};
+use weir_directory::{Destination, Directory, Name, Protocol};
 
 pub(super) use self::open_backoff::OpenBackoff;
-use super::{Client, credentials::is_outdated, failures::SITE_OFFLINE_TIMEOUT};
+use super::{
+    Client,
+    network::{OPEN_TIMEOUT, SITE_OFFLINE_TIMEOUT},
+    refusals::is_outdated,
+};
 use crate::{
     Instant,
     endpoint::{Phase, SessionKey, StreamEvent, StreamKey},
     wire::{Lease, Outcome, Reason},
 };
 
-/// Covers a cold start over a satellite link and the connector's connect timeout.
-pub(super) const OPEN_TIMEOUT: Duration = Duration::from_secs(30);
 /// A connector's refusal is due this long before `OPEN_TIMEOUT`. After that the client could only report a reset.
 const REFUSAL_MARGIN: Duration = Duration::from_secs(2);
 /// An outage postpones the timeout of an open without data for this long. With `OPEN_TIMEOUT`, that is about as long as
 /// TCP repeats a SYN.
 const MAX_OPEN_OUTAGE: Duration = Duration::from_secs(90);
-/// How long a stream waits while no relay at all can be reached, and the same once several dials have failed.
-pub(super) const OFFLINE_TIMEOUT: Duration = Duration::from_secs(12);
-pub(super) const KNOWN_OFFLINE_TIMEOUT: Duration = Duration::from_secs(4);
-/// How long it waits for a renewal when relays refuse the credential.
-const REFUSAL_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a connector and the entry relays may hold different versions of the directory.
 const PROPAGATION_TIMEOUT: Duration = Duration::from_secs(5);
 /// The delay before a site's connectors are tried again. It doubles with each round.
@@ -113,9 +110,9 @@ impl Client {
                 precedes_outage: false,
             },
         );
-        if !self.is_online() {
-            self.record_user_demand(now);
-            self.request_tick();
+        if !self.network.is_online() {
+            self.network.record_user_demand(now);
+            self.network.request_tick();
         }
         self.route_stream(now, key);
         Ok(key)
@@ -130,10 +127,10 @@ impl Client {
     fn resolve_target(&self, key: StreamKey) -> Option<(Name, Name)> {
         let stream = &self.engine.streams[key];
         let service = match &stream.destination {
-            Some(destination) => self.directory.resolve_destination(destination)?,
+            Some(destination) => self.network.directory.resolve_destination(destination)?,
             None => stream.service.clone(),
         };
-        let site = self.directory.contents().services.get(service.as_str())?.site.clone();
+        let site = self.network.directory.contents().services.get(service.as_str())?.site.clone();
         Some((service, site))
     }
 
@@ -150,12 +147,12 @@ impl Client {
             return self.engine.end_stream(now, key, Outcome::Refused(reason));
         }
         self.engine.streams[key].has_replica = !request.attempts.is_last_resort
-            && self.directory.mesh().get_connectors(&site).len() + request.attempts.unhealthy.len()
+            && self.network.directory.mesh().get_connectors(&site).len() + request.attempts.unhealthy.len()
                 > request.attempts.refusals.len() + 1;
         self.engine.streams[key].refusal_deadline = request.get_refusal_deadline();
         let (isolation_key, excluded_connectors) = (request.isolation_key, request.attempts.refusals.clone());
         let session = self.find_session(now, &service, isolation_key, excluded_connectors);
-        let lease = self.directory.get_service_roaming_timeout(service.as_str()).map(Lease::from);
+        let lease = self.network.directory.get_service_roaming_timeout(service.as_str()).map(Lease::from);
         self.engine.streams[key].lease = lease.map(|lease| lease.limit_to(self.config.roaming_timeout));
         self.engine.streams[key].service = service;
         let session = match session {
@@ -189,7 +186,7 @@ impl Client {
     fn defer_stream(&mut self, key: StreamKey, lookup_at: Instant) {
         self.requests[key].lookup_at = lookup_at;
         self.unresolved_streams.push(key);
-        self.request_tick();
+        self.network.request_tick();
     }
 
     /// Finds or creates a session for `service`.
@@ -200,13 +197,14 @@ impl Client {
         isolation_key: u64,
         excluded_connectors: Vec<Name>,
     ) -> Result<SessionKey, Reason> {
-        let entry = self.directory.contents().services.get(service.as_str()).ok_or(Reason::UnknownService)?;
+        let entry = self.network.directory.contents().services.get(service.as_str()).ok_or(Reason::UnknownService)?;
         let route = Route { site: entry.site.clone(), isolation_key };
-        let has_replica = self.directory.mesh().get_connectors(&route.site).len() > excluded_connectors.len() + 1;
+        let has_replica =
+            self.network.directory.mesh().get_connectors(&route.site).len() > excluded_connectors.len() + 1;
         let candidates = self.routes.get(&route).into_iter().flatten().copied().filter(|&key| {
             let state = &self.sessions[key];
             // A replica serves the stream sooner than a connector that may be gone.
-            let is_bypassed = has_replica && self.engine.sessions[key].outage().is_some() && self.is_online();
+            let is_bypassed = has_replica && self.engine.sessions[key].outage().is_some() && self.network.is_online();
             state.is_accepting
                 && !is_bypassed
                 && match &self.engine.sessions[key].peer {
@@ -217,7 +215,7 @@ impl Client {
         let best = candidates.min_by_key(|&key| {
             let session = &self.engine.sessions[key];
             let is_unsuitable =
-                session.peer.as_ref().is_some_and(|connector| !self.is_connector_suitable(connector, service));
+                session.peer.as_ref().is_some_and(|connector| !self.network.is_connector_suitable(connector, service));
             (is_unsuitable, session.outage().is_some() || session.subflows.is_empty())
         });
         let key = best.or_else(|| self.create_session(now, route, excluded_connectors)).ok_or(Reason::BufferLimit)?;
@@ -244,19 +242,19 @@ impl Client {
             }
             let (target, request) = (self.resolve_target(key), &self.requests[key]);
             // Only a final refusal waits for a large update, since each connector checks the name itself.
-            let may_retry = self.is_directory_outdated()
+            let may_retry = self.network.is_directory_outdated()
                 && now >= request.lookup_at
                 && !matches!(request.pending_refusal, Some(Reason::UnknownService | Reason::SiteOffline))
                 && self.has_untried_replica(key);
             if target.is_some() && (target != request.target || may_retry) {
                 self.route_stream(now, key);
-            } else if !(self.is_directory_current(request.lookup_at) || self.is_update_irrelevant(key))
-                || (target.is_none() && !self.is_directory_confirmed(now, request.lookup_at))
+            } else if !(self.network.is_directory_current(request.lookup_at) || self.is_update_irrelevant(key))
+                || (target.is_none() && !self.network.is_directory_confirmed(now, request.lookup_at))
             {
-                if let Some(site) = request.get_refusing_site().filter(|_| self.is_directory_outdated())
-                    && let Some(link) = self.select_any_entry(now)
+                if let Some(site) = request.get_refusing_site().filter(|_| self.network.is_directory_outdated())
+                    && let Some(link) = self.network.select_any_entry(now)
                 {
-                    self.entries.request_statuses(now, link, site, now - request.created_at);
+                    self.network.entries.request_statuses(now, link, site, now - request.created_at);
                 }
                 self.unresolved_streams.push(key);
             } else if target.is_none() {
@@ -272,7 +270,7 @@ impl Client {
     /// Whether the pending update of the directory cannot change the stream's refusal.
     fn is_update_irrelevant(&self, key: StreamKey) -> bool {
         let request = &self.requests[key];
-        request.get_refusing_site().is_some_and(|site| self.are_replicas_known(site, request.created_at))
+        request.get_refusing_site().is_some_and(|site| self.network.are_replicas_known(site, request.created_at))
     }
 
     /// Moves the streams whose `Open` has not left, and whose name has another target in a new directory.
@@ -287,26 +285,10 @@ impl Client {
         self.resolve_streams(now);
     }
 
-    /// Returns how long a request waits while no relay can be heard, and why it then fails. `None` while online.
-    pub(super) fn get_offline_timeout(&self) -> Option<(Duration, Reason)> {
-        Some(match self.refusal() {
-            _ if self.is_online() => return None,
-            _ if let Some(error) = self.entries.refusals.get_any().filter(|&error| is_outdated(error)) => {
-                (if self.is_renewing { OPEN_TIMEOUT } else { REFUSAL_TIMEOUT }, Reason::Refused(error))
-            }
-            None if let Some(error) = self.entries.refusals.get_any() => (REFUSAL_TIMEOUT, Reason::Refused(error)),
-            None if self.have_dials_failed() => {
-                (self.get_redial_time().clamp(KNOWN_OFFLINE_TIMEOUT, OFFLINE_TIMEOUT), Reason::NetworkUnavailable)
-            }
-            None => (OFFLINE_TIMEOUT, Reason::NetworkUnavailable),
-            Some(error) => (Duration::ZERO, Reason::Refused(error)),
-        })
-    }
-
     /// Fails the streams that have waited too long. Returns when to check again.
     pub(super) fn maintain_requests(&mut self, now: Instant) -> Instant {
         self.resolve_streams(now);
-        let (offline_timeout, mut check_at) = (self.get_offline_timeout(), Instant::NEVER);
+        let (offline_timeout, mut check_at) = (self.network.get_offline_timeout(), Instant::NEVER);
         for (key, request) in &mut self.requests {
             let Some(stream) = self.engine.streams.get_mut(key).filter(|it| it.is_live() && it.phase != Phase::Open)
             else {
@@ -319,7 +301,7 @@ impl Client {
             let outage = session.and_then(|it| it.outage()).filter(|_| has_started);
             let is_interrupted =
                 outage.is_some_and(|it| stream.send.has_sent_data() || now - it.failed_at < MAX_OPEN_OUTAGE);
-            request.created_at = request.created_at.max(if is_interrupted { now } else { self.resumed_at });
+            request.created_at = request.created_at.max(if is_interrupted { now } else { self.network.resumed_at });
             stream.refusal_deadline = request.get_refusal_deadline();
             // An earlier refusal is the result if a further replica's answer could arrive too late.
             let is_retry =
@@ -342,13 +324,13 @@ impl Client {
         }
         let is_waiting =
             !self.unresolved_streams.is_empty() || (offline_timeout.is_some() && !self.requests.is_empty());
-        if is_waiting { self.jitter.get_poll_time(now) } else { check_at }
+        if is_waiting { self.network.jitter.get_poll_time(now) } else { check_at }
     }
 
     /// Refuses the streams of a session that never reached a connector.
     pub(super) fn fail_requests(&mut self, now: Instant, session: SessionKey, reason: Reason) {
-        let awaits_directory = reason == Reason::SiteOffline && self.is_directory_outdated();
-        let awaits_renewal = self.is_renewing && matches!(reason, Reason::Refused(error) if is_outdated(error));
+        let awaits_directory = reason == Reason::SiteOffline && self.network.is_directory_outdated();
+        let awaits_renewal = self.network.is_renewing && matches!(reason, Reason::Refused(error) if is_outdated(error));
         for key in self.engine.get_stream_keys(session) {
             if self.requests.contains_key(key)
                 && (awaits_renewal || (awaits_directory && !self.is_update_irrelevant(key)))
@@ -430,16 +412,21 @@ impl Client {
         self.requests[key].pending_refusal = Some(final_reason);
         self.engine.restart_stream(now, key);
         if reason == Reason::Busy {
-            self.sessions[session_key].open_backoff.record_refusal(now, &mut self.rng);
+            self.sessions[session_key].open_backoff.record_refusal(now, &mut self.network.rng);
         }
         if reason == Reason::Draining && self.sessions[session_key].is_accepting {
             self.stop_accepting(now, session_key);
         }
         if reason == Reason::ServiceUnhealthy
-            && let Some(link) = self.select_any_entry(now)
+            && let Some(link) = self.network.select_any_entry(now)
         {
             // The connector's status then sends further streams straight to the replica.
-            self.entries.request_statuses(now, link, &self.sessions[session_key].route.site, SITE_OFFLINE_TIMEOUT);
+            self.network.entries.request_statuses(
+                now,
+                link,
+                &self.sessions[session_key].route.site,
+                SITE_OFFLINE_TIMEOUT,
+            );
         }
         if reason != Reason::UnknownService && self.has_untried_replica(key) {
             self.route_stream(now, key);
@@ -451,7 +438,7 @@ impl Client {
 
     fn has_untried_replica(&self, key: StreamKey) -> bool {
         let Request { target, attempts, .. } = &self.requests[key];
-        let mut replicas = target.iter().flat_map(|(_, site)| self.directory.mesh().get_connectors(site));
+        let mut replicas = target.iter().flat_map(|(_, site)| self.network.directory.mesh().get_connectors(site));
         replicas.any(|name| !attempts.refusals.contains(name))
     }
 
@@ -468,5 +455,41 @@ impl Client {
         if let (StreamEvent::Closed(_, _, report), Some((_, connector))) = (event, refusal) {
             report.peer.get_or_insert(connector);
         }
+    }
+
+    /// Stops using the nodes and the resolved names that a new directory no longer has.
+    pub(super) fn apply_directory(&mut self, now: Instant) {
+        let previous = self.applied_directory.replace(self.network.directory.clone());
+        if previous.as_ref().is_some_and(|it| it.version() == self.network.directory.version()) {
+            return;
+        }
+        self.network.statuses.remove_unlisted(&self.network.directory);
+        previous.iter().for_each(|previous| self.abandon_revoked_connectors(now, previous));
+        for key in self.sessions.keys().filter(|&key| self.has_connector_left(key)).collect::<Vec<_>>() {
+            self.reroute_streams(now, key);
+        }
+        self.retarget_streams(now);
+        // The tick closes the links to relays that are no longer listed.
+        self.network.request_tick();
+    }
+
+    /// Ends the sessions and builds whose connector no longer has the keys that it had in `previous`. Honest relays close
+    /// its links, but others need not.
+    fn abandon_revoked_connectors(&mut self, now: Instant, previous: &Directory) {
+        let is_revoked =
+            |name: &Name| previous.get_node(name.as_str()) != self.network.directory.get_node(name.as_str());
+        let has_revoked_connector = |&key: &SessionKey| {
+            let paths = self.sessions[key].builds.iter().filter_map(|&build| self.get_path(build));
+            self.engine.sessions[key].peer.iter().chain(paths.map(|path| &path.connector)).any(is_revoked)
+        };
+        for key in self.sessions.keys().filter(has_revoked_connector).collect::<Vec<_>>() {
+            self.abandon_session(now, key, Reason::ConnectorLinkLost);
+        }
+    }
+
+    /// Whether the session's connector has been revoked, or has moved to another site.
+    pub(super) fn has_connector_left(&self, key: SessionKey) -> bool {
+        let connectors = self.network.directory.mesh().get_connectors(&self.sessions[key].route.site);
+        self.engine.sessions[key].peer.as_ref().is_some_and(|peer| !connectors.contains(peer))
     }
 }

@@ -6,13 +6,14 @@ use rand::RngExt;
 use weir_directory::{Name, path::Path};
 
 use super::{
-    Client, Route, moves::MovePolicy, observations::ConnectorWatch, prebuilds::MIN_PREBUILD_RTT, requests::OpenBackoff,
-    retries::BuildRetries, reviews::ReviewSchedule,
+    Client, Route, moves::MovePolicy, network::SiteTarget, observations::ConnectorWatch, prebuilds::MIN_PREBUILD_RTT,
+    requests::OpenBackoff, retries::BuildRetries, reviews::ReviewSchedule,
 };
 use crate::{
     Instant,
-    endpoint::{CircuitKey, SessionKey, timeouts::RESUME_TIMEOUT},
-    wire::{Lease, Outcome, Reason},
+    endpoint::{CircuitKey, Session, SessionKey, timeouts::RESUME_TIMEOUT},
+    link::LinkId,
+    wire::{Gossip, Lease, Outcome, Reason},
 };
 
 pub(super) struct SessionState {
@@ -45,6 +46,14 @@ pub(super) struct SessionState {
     pub queued_deadline: Instant,
 }
 
+impl SessionState {
+    /// Exclusions apply only until the session has a connector.
+    pub fn get_target(&self, session: &Session) -> SiteTarget<'_> {
+        let excluded_connectors = if session.peer.is_some() { &[] } else { self.excluded_connectors.as_slice() };
+        SiteTarget { site: &self.route.site, excluded_connectors }
+    }
+}
+
 impl Client {
     /// Returns `None` if the budget is spent.
     pub(super) fn create_session(
@@ -53,7 +62,7 @@ impl Client {
         route: Route,
         excluded_connectors: Vec<Name>,
     ) -> Option<SessionKey> {
-        let key = self.engine.create_session(self.rng.random(), None, self.engine.create_account())?;
+        let key = self.engine.create_session(self.network.rng.random(), None, self.engine.create_account())?;
         self.engine.sessions[key].lease = Lease::DEFAULT.limit_to(self.config.roaming_timeout);
         self.routes.entry(route.clone()).or_default().push(key);
         let state = SessionState {
@@ -80,17 +89,17 @@ impl Client {
         self.sessions.insert(key, state);
         self.wake_session(key, now);
         if self.sessions.len() == 1 {
-            self.request_tick();
+            self.network.request_tick();
         }
         Some(key)
     }
 
     /// A stream has waited for the first circuit of a session.
     pub(super) fn prebuild_sessions(&mut self, now: Instant, rtt: Duration) {
-        if !self.config.prebuilt_circuits || rtt < MIN_PREBUILD_RTT || self.attempts.is_congested(now) {
+        if !self.config.prebuilt_circuits || rtt < MIN_PREBUILD_RTT || self.network.attempts.is_congested(now) {
             return;
         }
-        for site in self.site_history.list_likely_sites(&self.directory, &self.groups) {
+        for site in self.site_history.list_likely_sites(&self.network.directory, &self.groups) {
             let route = Route { site, isolation_key: 0 };
             if self.routes.keys().all(|other| other.site != route.site)
                 && let Some(key) = self.create_session(now, route, Vec::new())
@@ -115,7 +124,7 @@ impl Client {
                 self.routes.remove(&state.route);
             }
         }
-        self.fail_pings(key, reason);
+        self.pings.fail_session(key, reason);
     }
 
     /// Gives up a session whose connector cannot be reached. Streams of which no byte has left start again.
@@ -157,6 +166,7 @@ impl Client {
     pub(super) fn record_session_use(&mut self, now: Instant) {
         let used = self.sessions.iter_mut().filter(|(key, _)| !self.engine.sessions[*key].streams.is_empty());
         used.for_each(|(_, state)| state.last_used_at = now);
+        self.pings.select_sessions().for_each(|key| self.sessions[key].last_used_at = now);
     }
 
     pub(super) fn wake_session(&mut self, key: SessionKey, time: Instant) {
@@ -176,11 +186,11 @@ impl Client {
 
     /// Takes the session's next steps, and arms its timer for the one after.
     pub(super) fn maintain_session(&mut self, now: Instant, key: SessionKey) {
-        let steps = [
+        let steps: [fn(&mut Self, Instant, SessionKey) -> Instant; _] = [
             Self::review_lease,
             Self::review_opens,
             Self::shed_opens,
-            Self::review_endorsement,
+            |client: &mut Self, now, key| client.endorsements.review_session(now, &mut client.engine, key),
             Self::check_circuits,
             Self::select_preferred,
             Self::plan_builds,
@@ -209,11 +219,17 @@ impl Client {
             return Instant::NEVER;
         }
         if session.outage().is_none() {
-            self.clear_observations(key);
+            state.watch.clear_outage();
             return idle_at;
         }
-        match self.engine.review_outage(now, key, &self.collect_observations(now, key)) {
-            Ok(review_at) => review_at.min(idle_at).min(self.request_observations(now, key)),
+        let observations = state.watch.collect_observations(now, &self.network, &self.relay_reports, session);
+        match self.engine.review_outage(now, key, &observations) {
+            Ok(review_at) => {
+                let (session, has_build) = ((&*self.engine.sessions[key], &state.route.site), !state.builds.is_empty());
+                let poll_at =
+                    state.watch.request_answers(now, &mut self.network, &self.relay_reports, session, has_build);
+                review_at.min(idle_at).min(poll_at)
+            }
             Err(reason) => {
                 self.close_session(now, key, reason);
                 now
@@ -233,6 +249,34 @@ impl Client {
         for stream in self.engine.get_stream_keys(key) {
             self.engine.end_stream(now, stream, Outcome::Reset(reason));
         }
-        self.fail_pings(key, reason);
+        self.pings.fail_session(key, reason);
+    }
+
+    /// Passes an answer of the entry relay of `link` to the sessions in an outage.
+    pub(super) fn record_observations(&mut self, now: Instant, link: LinkId, answer: &Gossip) {
+        let is_at_risk = self.engine.sessions.values().any(|it| it.outage().is_some() && !it.streams.is_empty());
+        self.relay_reports.record_answer(now, &mut self.network, link, answer, is_at_risk);
+        let sites = self.network.entries.list_queried_sites(link);
+        for (key, state) in self.sessions.iter_mut().filter(|(key, _)| self.engine.sessions[*key].outage().is_some()) {
+            let (session, mut watch) = (&self.engine.sessions[key], std::mem::take(&mut state.watch));
+            if sites.contains(&state.route.site)
+                && watch.record_answer(now, &self.network, (link, answer), session, state.get_target(session))
+            {
+                state.retries.backoff = Default::default();
+            }
+            state.watch = watch;
+            self.session_timers.schedule(key, &mut state.queued_deadline, now);
+        }
+    }
+
+    /// Sessions that nothing waits for ask again a little later, since all of the site's clients are notified at once.
+    pub(super) fn handle_notification(&mut self, now: Instant, link: LinkId) {
+        for (key, state) in self.sessions.iter_mut().filter(|(_, it)| it.watch.subscribed_links.contains(&link)) {
+            let is_awaited = self.engine.sessions[key].has_undelivered_data();
+            let poll_at = now + if is_awaited { Duration::ZERO } else { self.engine.get_idle_delay(now, key, now) };
+            state.watch.end_subscription(link, poll_at);
+            self.session_timers.schedule(key, &mut state.queued_deadline, poll_at);
+        }
+        self.network.entries.invalidate_link(link);
     }
 }

@@ -117,7 +117,7 @@ mod known_issues {
     /// Delays behind a degraded relay among three, which were outside their classes.
     #[test]
     fn no_degraded_relay_among_three_fails_a_run() {
-        assert_seeds_outside_classes(&[530071986, 560000590, 560002092, 560017596], &[560017596], "for more than 5 s");
+        assert_seeds_outside_classes(&[530071986, 560000590, 560002092, 560017596], &[], "for more than 5 s");
     }
 
     #[test]

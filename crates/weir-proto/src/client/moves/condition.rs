@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use weir_directory::Name;
 
-use crate::{Instant, endpoint::CircuitKey, time::Timer};
+use crate::{Instant, client::health::LONG_LIFETIME, endpoint::CircuitKey, time::Timer};
 
 /// Beyond one RTT, this is more than a single TCP timeout causes.
 const MAX_OVERDUE_TIME: Duration = Duration::from_millis(300);
@@ -15,8 +15,6 @@ const MAX_OVERDUE_TIME: Duration = Duration::from_millis(300);
 const FAR_MARGIN: Duration = Duration::from_millis(100);
 /// How long a stall or a late reply counts as the subflow's present condition.
 const LATENESS_MEMORY: Duration = Duration::from_secs(2);
-/// How long a late reply or a move counts as recent, and how long the subflow that was left is avoided.
-pub(super) const MOVE_MEMORY: Duration = Duration::from_secs(60);
 
 /// Returns the delay above which something is far slower than `expected`.
 pub(in crate::client) fn get_far_limit(expected: Duration) -> Duration {
@@ -43,7 +41,7 @@ impl History {
     pub fn record_late_reply(&mut self, now: Instant) {
         self.masked_count = 0;
         self.lateness.set(now + LATENESS_MEMORY);
-        self.loss.set(now + MOVE_MEMORY);
+        self.loss.set(now + LONG_LIFETIME);
     }
 
     pub fn record_stall(&mut self, now: Instant) {

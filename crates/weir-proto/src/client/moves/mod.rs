@@ -9,14 +9,18 @@ use std::{collections::BTreeMap, time::Duration};
 use weir_directory::{Name, StatusBody};
 
 use self::{
-    condition::{Condition, MOVE_MEMORY, are_all_degraded, exceeds_one_loss},
+    condition::{Condition, are_all_degraded, exceeds_one_loss},
     policy::{Circumstances, Decision, MoveReason},
 };
 pub(super) use self::{
     condition::{History, get_far_limit},
     policy::{MIN_BYPASS_DELAY, MovePolicy},
 };
-use super::{Client, budget::Priority, health::Symptom};
+use super::{
+    Client,
+    budget::Priority,
+    health::{LONG_LIFETIME, Symptom},
+};
 use crate::{
     Instant,
     endpoint::{CircuitKey, SessionEvent, SessionKey, Subflow, SubflowState},
@@ -53,7 +57,8 @@ impl Client {
         let describe_subflow = |subflow: &Subflow| {
             let state = &self.circuits[subflow.circuit];
             let path_rtt = state.path.as_ref().map_or(Duration::ZERO, |path| path.estimated_rtt);
-            let max_rtt = get_far_limit(self.estimate_access_rtt(state.link) + path_rtt) + self.jitter.margin();
+            let max_rtt =
+                get_far_limit(self.network.estimate_access_rtt(state.link) + path_rtt) + self.network.jitter.margin();
             Condition {
                 circuit: subflow.circuit,
                 id: subflow.id,
@@ -70,8 +75,8 @@ impl Client {
                 is_reported: subflow.is_reported(),
                 is_draining: self.is_draining(subflow.circuit),
                 is_slow: state.history.stall.is_running(now) || subflow.rtt() > max_rtt,
-                is_link_failing: self.is_link_failing(now, state.link),
-                is_link_silent: self.is_link_silent(state.link),
+                is_link_failing: self.network.is_link_failing(now, state.link),
+                is_link_silent: self.network.is_link_silent(state.link),
             }
         };
         self.engine.sessions[key].subflows.iter().map(describe_subflow).collect()
@@ -91,7 +96,7 @@ impl Client {
     }
 
     pub(super) fn is_draining(&self, circuit: CircuitKey) -> bool {
-        self.circuits.get(circuit).is_none_or(|state| state.is_draining || self.entries.is_retiring(state.link))
+        self.circuits.get(circuit).is_none_or(|state| state.is_draining || self.network.entries.is_retiring(state.link))
     }
 
     /// Whether a session in use has no healthy subflow, for a reason that another path may avoid.
@@ -144,7 +149,7 @@ impl Client {
         if now < session.get_overload_end() {
             policy.copies.stop_copying();
         } else if let [preferred, alternative, ..] = session.subflows.as_slice() {
-            let noise = self.jitter.margin().max(2 * preferred.rtt_deviation());
+            let noise = self.network.jitter.margin().max(2 * preferred.rtt_deviation());
             if circuit == alternative.circuit {
                 policy.record_alternative_sample(rtt, noise);
             }
@@ -184,7 +189,7 @@ impl Client {
         }
         self.circuits.get_mut(circuit).into_iter().for_each(|state| state.history.record_late_reply(now));
         if !is_masked {
-            self.check_all_links(now);
+            self.network.check_all_links(now);
         }
     }
 
@@ -194,8 +199,8 @@ impl Client {
         let Some(current) = session.preferred().map(|it| it.circuit) else { return Instant::NEVER };
         let shedding_relay = self.circuits[current].history.shedding_relay.as_ref();
         let context = Circumstances {
-            ready_at: self.attempts.get_ready_time(now, Priority::Urgent),
-            margin: self.jitter.margin(),
+            ready_at: self.network.attempts.get_ready_time(now, Priority::Urgent),
+            margin: self.network.jitter.margin(),
             is_interrupted: session.outage().is_some(),
             has_undelivered_data: session.has_undelivered_data(),
             has_good_transfer: session.throughput.is_transfer_healthy(now, session.rtt())
@@ -224,7 +229,7 @@ impl Client {
         if has_changed {
             tracing::debug!(event = "circuit_activated", relays = ?routing.relays, ?reason);
             self.engine.sessions[key].subflows.iter().for_each(|it| self.circuits[it.circuit].history.masked_count = 0);
-            self.request_tick();
+            self.network.request_tick();
         }
         self.engine.set_routing(now, key, Routing { margin_ms: context.margin.as_millis() as u16, ..routing });
         if has_changed {
@@ -237,19 +242,19 @@ impl Client {
     /// The session is leaving `circuit` because it was late.
     fn avoid_subflow(&mut self, now: Instant, key: SessionKey, circuit: CircuitKey, reason: MoveReason) {
         // Every session would replace its alternatives through the other two relays.
-        let is_explained = self.is_link_silent(self.circuits[circuit].link);
+        let is_explained = self.network.is_link_silent(self.circuits[circuit].link);
         let relays = self.get_path(circuit).filter(|_| !is_explained).map(|path| path.relays.clone());
-        relays.into_iter().flatten().for_each(|relay| self.record_symptom(now, &relay, Symptom::Slow));
-        self.circuits[circuit].history.avoidance.set(now + MOVE_MEMORY);
+        relays.into_iter().flatten().for_each(|relay| self.network.record_symptom(now, &relay, Symptom::Slow));
+        self.circuits[circuit].history.avoidance.set(now + LONG_LIFETIME);
         // What it still holds would compete with the repetition of the same data.
         self.circuits[circuit].is_draining |= reason == MoveReason::Stalled(Lane::Bulk);
-        self.entries.invalidate_statuses(&self.sessions[key].route.site);
+        self.network.entries.invalidate_statuses(&self.sessions[key].route.site);
         self.spend_session_token(now, Priority::Urgent);
     }
 
     /// Whether the status of `relay` is unknown, or shows loss or a high load.
     fn may_limit_rate(&self, relay: &Name) -> bool {
-        self.statuses.get(relay.as_str()).is_none_or(|status| {
+        self.network.statuses.get(relay.as_str()).is_none_or(|status| {
             let StatusBody::Relay(body) = &status.body else { return true };
             status.load_percent >= HIGH_LOAD_PERCENT
                 || body.impairment.loss_permille > 0

@@ -8,11 +8,12 @@ use std::time::Duration;
 use weir_directory::path::is_clearly_lower;
 
 use super::{
-    condition::{Condition, MOVE_MEMORY, get_far_limit},
+    condition::{Condition, get_far_limit},
     copies::CopyPolicy,
 };
 use crate::{
     Instant,
+    client::health::LONG_LIFETIME,
     endpoint::{CircuitKey, MAX_SUBFLOW_COUNT},
     time::Timer,
     wire::{Lane, Routing},
@@ -98,7 +99,7 @@ impl MovePolicy {
     }
 
     fn count_recent_moves(&self, now: Instant) -> u32 {
-        if now - self.moved_at > MOVE_MEMORY { 0 } else { self.recent_count }
+        if now - self.moved_at > LONG_LIFETIME { 0 } else { self.recent_count }
     }
 
     fn get_damping(&self, now: Instant) -> u32 {

@@ -12,7 +12,7 @@ use weir_directory::{
 
 use self::schedule::FIRST_INTERVAL;
 pub(super) use self::schedule::ReviewSchedule;
-use super::{Client, TIMEOUT_CHECK_INTERVAL, budget::Priority, builder::STATUS_MAX_AGE};
+use super::{Client, TIMEOUT_CHECK_INTERVAL, budget::Priority, builder::STATUS_MAX_AGE, network::MAX_DIAL_TIME};
 use crate::{
     Instant,
     endpoint::{SessionKey, Subflow},
@@ -21,15 +21,13 @@ use crate::{
     wire::PATH_RELAY_COUNT,
 };
 
-/// How long a review waits for a link to a better entry relay, beyond the round trips of its dial.
-const ENTRY_WAIT: Duration = Duration::from_secs(2);
 /// How long an overload defers the review of a session in use that has no disjoint standby.
 const MAX_STANDBY_DEFERRAL: Duration = Duration::from_secs(10);
 
 impl Client {
     pub(super) fn defer_review(&mut self, now: Instant, key: SessionKey) {
-        let (is_in_use, drain_time) = (self.engine.sessions[key].is_in_use(now), self.get_drain_time());
-        self.sessions[key].review.restart(now, is_in_use, drain_time, &mut self.rng);
+        let (is_in_use, drain_time) = (self.engine.sessions[key].is_in_use(now), self.network.get_drain_time());
+        self.sessions[key].review.restart(now, is_in_use, drain_time, &mut self.network.rng);
         self.wake_session(key, self.sessions[key].review.due_at);
     }
 
@@ -44,7 +42,7 @@ impl Client {
         {
             let due_at =
                 state.review.due_at.max(state.retries.backoff.retry_time()).max(self.get_review_deferral(now, key));
-            let due_at = due_at.max(self.attempts.get_ready_time(now, Priority::Optional));
+            let due_at = due_at.max(self.network.attempts.get_ready_time(now, Priority::Optional));
             if now < due_at {
                 return due_at;
             }
@@ -57,7 +55,7 @@ impl Client {
             }
             let (session, state) = (&self.engine.sessions[key], &mut self.sessions[key]);
             let delay = session.preferred().map_or(Duration::ZERO, |it| self.circuits[it.circuit].delay);
-            state.review.finish_role(now, delay, !session.streams.is_empty(), &mut self.rng);
+            state.review.finish_role(now, delay, !session.streams.is_empty(), &mut self.network.rng);
             state.review.needs_third &= state.review.role > 0 || state.moves.is_copying();
         }
         now + TIMEOUT_CHECK_INTERVAL
@@ -66,11 +64,11 @@ impl Client {
     /// Returns until when an overload postpones the session's review. A busy node's marks may never end.
     fn get_review_deferral(&self, now: Instant, key: SessionKey) -> Instant {
         let session = &self.engine.sessions[key];
-        let (state, overload_end) = (&self.sessions[key], self.attempts.get_congestion_end());
+        let (state, overload_end) = (&self.sessions[key], self.network.attempts.get_congestion_end());
         if now >= overload_end || !session.is_in_use(now) || session.preferred().is_none_or(Subflow::is_suspect) {
             return overload_end;
         }
-        if find_common_points(&self.directory, &self.list_subflow_paths(key, 2)).0.is_empty() {
+        if find_common_points(&self.network.directory, &self.list_subflow_paths(key, 2)).0.is_empty() {
             return overload_end;
         }
         overload_end.min(state.review.due_at.max(state.created_at) + MAX_STANDBY_DEFERRAL)
@@ -85,7 +83,7 @@ impl Client {
     fn create_role_model(&self, now: Instant, key: SessionKey, role: usize) -> PathModel<'_> {
         let others = self.list_subflow_paths(key, role);
         // Copies need a short third path more than the session needs a distant one.
-        self.create_model(now, others, role == 2 && !self.sessions[key].review.needs_third, false)
+        self.network.create_model(now, others, role == 2 && !self.sessions[key].review.needs_third, false)
     }
 
     /// Whether the session has a use for a subflow at `role`.
@@ -94,28 +92,24 @@ impl Client {
         if role == 0 || !self.config.standby_circuits || session.subflows.len() < role {
             return role == 0;
         }
-        let has_spare_relay = self.directory.enrolled_relays().nth(PATH_RELAY_COUNT).is_some();
+        let has_spare_relay = self.network.directory.enrolled_relays().nth(PATH_RELAY_COUNT).is_some();
         let is_exposed = has_spare_relay && self.has_common_point(key, role);
         role == 1 || (!session.streams.is_empty() && (review.needs_third || is_exposed))
     }
 
     /// Whether the session's first `count` subflows could fail together while other relays work.
     pub(super) fn has_common_point(&self, key: SessionKey, count: usize) -> bool {
-        let (relays, regions) = find_common_points(&self.directory, &self.list_subflow_paths(key, count));
-        !relays.is_empty() || (!regions.is_empty() && self.has_several_regions())
-    }
-
-    pub(super) fn has_several_regions(&self) -> bool {
-        self.directory.mesh().regions().nth(1).is_some()
+        let (relays, regions) = find_common_points(&self.network.directory, &self.list_subflow_paths(key, count));
+        !relays.is_empty() || (!regions.is_empty() && self.network.has_several_regions())
     }
 
     /// Whether `candidate` would carry the session through a failure that takes both other subflows, or its copies.
     pub(super) fn is_useful_third(&self, key: SessionKey, candidate: &Path) -> bool {
         let mut paths = self.list_subflow_paths(key, 2);
         let has_own_entry = paths.iter().all(|path| path.relays[0] != candidate.relays[0]);
-        let (relays, regions) = find_common_points(&self.directory, &paths);
+        let (relays, regions) = find_common_points(&self.network.directory, &paths);
         paths.push(candidate);
-        let (remaining_relays, remaining_regions) = find_common_points(&self.directory, &paths);
+        let (remaining_relays, remaining_regions) = find_common_points(&self.network.directory, &paths);
         (remaining_relays.len(), remaining_regions.len()) < (relays.len(), regions.len())
             || (has_own_entry && self.sessions[key].review.needs_third)
     }
@@ -130,18 +124,18 @@ impl Client {
         let review = &self.sessions[key].review;
         let (role, is_in_use) = (review.role, self.engine.sessions[key].is_in_use(now));
         // In an overload, a move to a shorter path would defer the standby again.
-        let may_improve = review.may_improve(is_in_use) && !self.attempts.is_congested(now);
+        let may_improve = review.may_improve(is_in_use) && !self.network.attempts.is_congested(now);
         if !(may_improve || role == 1) || !self.is_role_needed(key, role) {
             return true;
         }
-        let (mut rng, session) = (self.fork_rng(), &self.engine.sessions[key]);
+        let (mut rng, session) = (self.network.fork_rng(), &self.engine.sessions[key]);
         let existing = session.subflows.get(role).map(|it| it.circuit).filter(|&it| !self.is_draining(it));
         let (model, Some(connector)) = (self.create_role_model(now, key, role), session.peer.clone()) else {
             return true;
         };
         let rate_path = |path: &Path| {
             let cost = model.rate_path(path);
-            PathCost { delay: cost.delay + self.get_relay_rtt(&path.relays[0]), ..cost }
+            PathCost { delay: cost.delay + self.network.get_relay_rtt(&path.relays[0]), ..cost }
         };
         let delays: Vec<_> = session
             .subflows
@@ -156,17 +150,18 @@ impl Client {
         let is_good = existing_cost.is_some_and(|cost| {
             role > 0 && cost.risk == Risk::default() && (role == 2 || !is_clearly_lower(delays[0].1, cost.delay))
         });
-        let Some(link) = self.select_entry(now, &model) else { return true };
-        let better_entry = self.find_better_entry(now, &model, link, &mut rng);
-        let entry_rtt = self.links.get(link).map_or(Duration::ZERO, |link| self.get_relay_rtt(&link.peer().name));
+        let Some(link) = self.network.select_entry(now, &model) else { return true };
+        let better_entry = self.network.find_better_entry(now, &model, link, &mut rng);
+        let entry_rtt =
+            self.network.links.get(link).map_or(Duration::ZERO, |link| self.network.get_relay_rtt(&link.peer().name));
         let has_nearer_entry = existing
             .and_then(|it| self.get_path(it))
-            .is_some_and(|path| is_clearly_lower(entry_rtt, self.get_relay_rtt(&path.relays[0])));
+            .is_some_and(|path| is_clearly_lower(entry_rtt, self.network.get_relay_rtt(&path.relays[0])));
         if is_good && better_entry.is_none() && !has_nearer_entry {
             return true;
         }
-        let has_statuses = self.entries.has_statuses(now, link, &self.sessions[key].route.site, STATUS_MAX_AGE);
-        let path = has_statuses.then(|| self.find_path(&model, link, &connector, &mut rng)).flatten();
+        let has_statuses = self.network.entries.has_statuses(now, link, &self.sessions[key].route.site, STATUS_MAX_AGE);
+        let path = has_statuses.then(|| self.network.find_path(&model, link, &connector, &mut rng)).flatten();
         let cost = path.as_ref().map(rate_path);
         // In a small network, the path would only cross the relay that the new entry avoids at another hop.
         let has_better_path = |name: &Name| {
@@ -194,7 +189,7 @@ impl Client {
                 cost.risk <= old.risk && !has_equal && (is_clearly_lower(cost.delay, old.delay) || is_relief)
             }
             Some(old) if !may_improve => cost.risk.common_relay_count < old.risk.common_relay_count,
-            Some(old) => PathCost { delay: cost.delay + self.jitter.margin(), ..cost }.is_clearly_lower(&old),
+            Some(old) => PathCost { delay: cost.delay + self.network.jitter.margin(), ..cost }.is_clearly_lower(&old),
         };
         if is_better && let Ok(circuit) = self.start_build(now, key, link, Some(path)) {
             self.circuits[circuit].replaces = existing.filter(|_| role > 0);
@@ -207,20 +202,20 @@ impl Client {
     fn await_entry(&mut self, now: Instant, key: SessionKey, better_entry: Option<Name>) -> bool {
         if let (None, Some(name)) = (&self.sessions[key].review.awaited_entry, better_entry) {
             let mut timer = Timer::default();
-            timer.set(now + ENTRY_WAIT + 3 * self.engine.sessions[key].rtt());
-            self.request_entry(now, &name);
+            timer.set(now + MAX_DIAL_TIME + 3 * self.engine.sessions[key].rtt());
+            self.network.request_entry(now, &name);
             self.sessions[key].review.awaited_entry = Some((name, timer));
         }
         let awaited_entry = self.sessions[key].review.awaited_entry.as_ref();
-        awaited_entry.is_some_and(|(name, timer)| timer.is_running(now) && self.is_awaiting_welcome(name))
+        awaited_entry.is_some_and(|(name, timer)| timer.is_running(now) && self.network.is_awaiting_welcome(name))
     }
 
     fn await_statuses(&mut self, now: Instant, key: SessionKey, link: LinkId) -> bool {
         let site = &self.sessions[key].route.site;
-        self.entries.request_statuses(now, link, site, STATUS_MAX_AGE);
-        let is_waiting = self.entries.is_awaiting_statuses(link, site);
-        if is_waiting && self.links.get(link).is_some_and(|it| now - it.last_received_at() > FIRST_INTERVAL) {
-            self.links.check_liveness(now, link);
+        self.network.entries.request_statuses(now, link, site, STATUS_MAX_AGE);
+        let is_waiting = self.network.entries.is_awaiting_statuses(link, site);
+        if is_waiting && self.network.links.get(link).is_some_and(|it| now - it.last_received_at() > FIRST_INTERVAL) {
+            self.network.links.check_liveness(now, link);
         }
         is_waiting
     }

@@ -8,16 +8,17 @@ use std::{
 use rand::{Rng, RngExt};
 use weir_directory::{
     Name,
-    path::{PathCost, PathModel, draw_load_cost, is_clearly_lower},
+    path::{Path, PathCost, PathModel, draw_load_cost, is_clearly_lower},
 };
 
 use super::{
-    Entry, EntryState, IDLE_HEARTBEAT,
+    Entry, EntryState, IDLE_HEARTBEAT, Network,
+    lookups::OFFLINE_TIMEOUT,
     search::{Candidate, Search},
 };
 use crate::{
     Instant,
-    client::{Client, TIMEOUT_CHECK_INTERVAL, budget::Priority, health::Symptom, requests::OFFLINE_TIMEOUT},
+    client::{TIMEOUT_CHECK_INTERVAL, budget::Priority, health::Symptom},
     endpoint::{
         CircuitKey,
         timeouts::{RESUME_TIMEOUT, UNKNOWN_RTT},
@@ -27,9 +28,9 @@ use crate::{
     wire::CloseReason,
 };
 
-/// The bounds of [`Client::get_dial_time`].
+/// The bounds of [`Network::get_dial_time`].
 const MIN_DIAL_TIME: Duration = Duration::from_millis(300);
-const MAX_DIAL_TIME: Duration = Duration::from_secs(2);
+pub(in crate::client) const MAX_DIAL_TIME: Duration = Duration::from_secs(2);
 /// A relay is dialed again beside a dial of this age and four round trips, which waits out doubled TCP timeouts.
 const STALE_DIAL_AGE: Duration = Duration::from_secs(3);
 const MAX_REPLACEMENT_DELAY: Duration = Duration::from_millis(1500);
@@ -48,20 +49,29 @@ const UNUSED_LINK_TIMEOUT: Duration = Duration::from_secs(3);
 /// A silent link may revive until its relay gives it up, which is after this time by default.
 const SILENT_LINK_TIMEOUT: Duration = Duration::from_secs(60);
 
-impl Client {
+/// What the sessions need of the links.
+#[derive(Debug, Clone, Copy)]
+pub(in crate::client) struct LinkDemand<'a> {
+    pub has_sessions: bool,
+    /// A session has no subflow that can carry it.
+    pub is_urgent: bool,
+    /// A preferred path, which a further entry relay should avoid.
+    pub path: Option<&'a Path>,
+}
+
+impl Network {
     /// Keeps one link, or two while there are sessions. Returns when to check again.
-    pub(in crate::client) fn maintain_entries(&mut self, now: Instant) -> Instant {
+    pub(in crate::client) fn maintain_entries(&mut self, now: Instant, demand: LinkDemand<'_>) -> Instant {
         if !self.is_online() && self.links.iter().any(|(_, link)| link.is_connected()) {
             self.entries.silent_at = now;
         }
-        let kept_count =
-            if self.sessions.is_empty() && !self.lookups.second_link_demand.is_running(now) { 1 } else { 2 };
-        let has_surplus = self.close_unused_links(now, kept_count);
+        let kept_count = if !demand.has_sessions && !self.lookups.second_link_demand.is_running(now) { 1 } else { 2 };
+        let has_surplus = self.close_unused_links(now, kept_count, demand);
         let has_late_link = self.links.iter().any(|(_, link)| link.get_health(now) == LinkHealth::Late);
         let check_at = if has_late_link { self.jitter.get_poll_time(now) } else { now + TIMEOUT_CHECK_INTERVAL };
         let good: Vec<_> = self.entries.list.iter().filter(|it| self.is_good(now, it)).map(|it| &it.name).collect();
         if good.len() < if self.attempts.is_congested(now) { 1 } else { kept_count } {
-            return check_at.min(self.continue_search(now, !good.is_empty()));
+            return check_at.min(self.continue_search(now, !good.is_empty(), demand));
         }
         let nearest = good.into_iter().min_by_key(|name| self.get_relay_rtt(name));
         self.entries.home_region = nearest.and_then(|name| self.get_region(name)).cloned();
@@ -72,7 +82,7 @@ impl Client {
         if has_surplus || self.links.iter().any(|(_, link)| link.get_health(now) != LinkHealth::Responsive) {
             return check_at;
         }
-        if self.sessions.is_empty() {
+        if !demand.has_sessions {
             self.improve_idle_entry(now);
         }
         Instant::NEVER
@@ -96,19 +106,19 @@ impl Client {
     }
 
     /// Starts the next dial if it is due. Returns when the one after may be.
-    fn continue_search(&mut self, now: Instant, has_good_link: bool) -> Instant {
+    fn continue_search(&mut self, now: Instant, has_good_link: bool, demand: LinkDemand<'_>) -> Instant {
         let priority = match has_good_link {
             true => Priority::Spare,
-            false if self.sessions.is_empty() && !self.entries.user_demand.is_running(now) => Priority::Idle,
+            false if !demand.has_sessions && !self.entries.user_demand.is_running(now) => Priority::Idle,
             false => Priority::Urgent,
         };
-        let due_at = self.get_next_dial_time(now, has_good_link).max(self.attempts.get_ready_time(now, priority));
+        let due_at =
+            self.get_next_dial_time(now, has_good_link, demand).max(self.attempts.get_ready_time(now, priority));
         if now < due_at {
             return due_at;
         }
         let mut rng = self.fork_rng();
-        let paths = self.sessions.keys().take(1).filter_map(|key| self.get_subflow_path(key, 0)).collect();
-        let model = self.create_model(now, paths, false, !has_good_link);
+        let model = self.create_model(now, Vec::from_iter(demand.path), false, !has_good_link);
         let candidates = self.list_candidates(now, &model, &mut rng);
         let selected = self.entries.search.select_candidate(candidates.into_iter());
         let Some((name, region)) = selected.map(|it| (it.name.clone(), it.region.clone())) else {
@@ -125,15 +135,15 @@ impl Client {
         }
         self.attempts.spend_tokens(now, priority, 1.0, &mut self.rng);
         self.dial_entry(now, name, !has_good_link);
-        self.get_next_dial_time(now, has_good_link)
+        self.get_next_dial_time(now, has_good_link, demand)
     }
 
     /// A dial is raced once it is late. Two start together when every link has gone silent without a queue, since a region
     /// or this client's address may be the cause.
-    fn get_next_dial_time(&self, now: Instant, has_good_link: bool) -> Instant {
+    fn get_next_dial_time(&self, now: Instant, has_good_link: bool, demand: LinkDemand<'_>) -> Instant {
         let has_lost_link = self.entries.list.iter().any(|entry| self.is_link_lost(now, entry.link));
         let is_paired =
-            has_lost_link && !has_good_link && !self.sessions.is_empty() && self.get_access_delay() < MIN_DIAL_TIME;
+            has_lost_link && !has_good_link && demand.has_sessions && self.get_access_delay() < MIN_DIAL_TIME;
         let start_times: Vec<_> = self.select_dials().map(|(_, link)| link.created_at()).collect();
         // Behind a queue or on a path of unknown length, each further handshake would delay the pending ones.
         let is_cautious = has_good_link || self.entries.last_rtt.is_zero();
@@ -143,8 +153,7 @@ impl Client {
             + self.jitter.margin()
             + self.attempts.get_delay(now);
         let late_at = start_times.into_iter().nth_back(is_paired.into()).map_or(Instant::ZERO, |time| time + timeout);
-        let is_usable = |key| now < self.get_urgent_time(now, key);
-        let may_defer = has_good_link && (self.entries.restart.is_running(now) || self.sessions.keys().all(is_usable));
+        let may_defer = has_good_link && (self.entries.restart.is_running(now) || !demand.is_urgent);
         // Refusals without a round trip, as from a stopped proxy, would otherwise empty the budget at once.
         let late_at = late_at.max(if is_paired { Instant::ZERO } else { self.entries.dialed_at + MIN_DIAL_TIME / 3 });
         // A dial to a relay that has just restarted waits in a queue, to which each further one would add.
@@ -277,7 +286,7 @@ impl Client {
             heartbeat_interval: IDLE_HEARTBEAT,
             silence_grace: SILENT_LINK_TIMEOUT,
             max_gossip_size: MAX_GOSSIP_SIZE,
-            tuning: self.config.tuning,
+            tuning: self.tuning,
         };
         self.health.record_dial(now, &name);
         self.entries.list.push(Entry {
@@ -309,19 +318,22 @@ impl Client {
         }
     }
 
-    pub(in crate::client) fn handle_welcome(&mut self, now: Instant, id: LinkId) {
-        let Some((name, state)) = self.entries.find(id).map(|entry| (entry.name.clone(), entry.state)) else { return };
+    /// Returns whether the links of a former credential have begun to retire.
+    pub(in crate::client) fn handle_welcome(&mut self, now: Instant, id: LinkId) -> bool {
+        let Some((name, state)) = self.entries.find(id).map(|entry| (entry.name.clone(), entry.state)) else {
+            return false;
+        };
         tracing::info!(event = "relay_connected", relay = %name);
         self.health.record_admission(&name);
         self.entries.refusals.record_admission(now, &name);
         self.entries.failed_dial_count = 0;
         let is_superseded = |entry: &&mut Entry| entry.state == EntryState::Superseded;
-        if state == EntryState::Active && self.entries.list.iter_mut().any(|entry| is_superseded(&entry)) {
+        let is_renewed = state == EntryState::Active && self.entries.list.iter_mut().any(|entry| is_superseded(&entry));
+        if is_renewed {
             self.entries.list.iter_mut().filter(is_superseded).for_each(|entry| entry.state = EntryState::Retiring);
             self.request_tick();
-            self.wake_all_sessions(now);
         }
-        self.continue_reviews(now);
+        is_renewed
     }
 
     pub(in crate::client) fn handle_entry_closed(
@@ -380,7 +392,7 @@ impl Client {
     }
 
     /// Closes links that carry no circuit and are not among the nearest `needed_count`. Returns whether one is left for later.
-    fn close_unused_links(&mut self, now: Instant, needed_count: usize) -> bool {
+    fn close_unused_links(&mut self, now: Instant, needed_count: usize, demand: LinkDemand<'_>) -> bool {
         let is_used = |entry: &Entry| self.links.get(entry.link).is_some_and(|link| link.circuit_count() > 0);
         let mut good: Vec<_> = self.entries.list.iter().filter(|entry| self.is_good(now, entry)).collect();
         good.sort_by_key(|entry| (!is_used(entry), self.get_relay_rtt(&entry.name)));
@@ -395,7 +407,7 @@ impl Client {
         for entry in &mut self.entries.list {
             let Some(link) = self.links.get(entry.link).filter(|link| link.is_connected()) else { continue };
             // An idle client pays for one connection only, so a link that has gained a second one is replaced.
-            if self.sessions.is_empty() && link.has_bulk_connection() {
+            if !demand.has_sessions && link.has_bulk_connection() {
                 entry.state = EntryState::Retiring;
             }
             entry.unused_since.take_if(|_| link.circuit_count() > 0);

@@ -1,50 +1,75 @@
-//! The client's links to entry relays.
+//! What a client knows of the network, and its links to entry relays. It knows no session, only a [`LinkDemand`].
 //!
 //! A client with sessions keeps at least two. They give its subflows separate TCP connections and relays, and tell a
 //! failed relay from a failed access network: in the second case all links go silent.
 
 mod dialing;
+mod lookups;
 mod queries;
 mod search;
+mod sites;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    sync::Arc,
     time::Duration,
 };
 
+use rand::{Rng, RngExt, SeedableRng, rngs::StdRng};
 use weir_directory::{
-    AdmissionError, Name,
-    path::{PathCost, PathModel},
+    AdmissionError, Directory, Name, StatusTable,
+    path::{Path, PathCost, PathModel},
 };
 
-use self::search::Search;
+pub(super) use self::{
+    dialing::{LinkDemand, MAX_DIAL_TIME},
+    lookups::{KNOWN_OFFLINE_TIMEOUT, OPEN_TIMEOUT},
+    sites::{SITE_OFFLINE_TIMEOUT, SiteTarget, has_connector},
+};
+use self::{lookups::Lookups, search::Search};
 use super::{
-    Client,
+    budget::AttemptBudget,
+    health::{HealthTable, Observation, Symptom},
+    jitter::JitterEstimator,
     moves::get_far_limit,
     refusals::{REFUSAL_QUORUM, Refusals},
     risk::RiskView,
 };
 use crate::{
     Instant,
-    endpoint::{MAX_SUBFLOW_COUNT, SessionKey, timeouts::UNKNOWN_RTT},
-    link::{Link, LinkHealth, LinkId},
+    endpoint::{CircuitKey, timeouts::UNKNOWN_RTT},
+    link::{Link, LinkHealth, LinkId, LinkTable, Tuning},
     time::{Backoff, Timer},
-    wire::Lease,
 };
 
 /// For a link that carries streams.
-const ACTIVE_HEARTBEAT: Duration = Duration::from_secs(1);
-/// In a network of one region, all of a quiet session's relays may fail together. Its link is then found silent within
-/// this time. The relay's own heartbeat takes 0.5 s longer.
-const QUIET_DETECTION_TIME: Duration = Duration::from_millis(4200);
-/// A session is quiet after this long without use. By then an idle heartbeat has checked the links of its standbys.
-const QUIET_DELAY: Duration = Duration::from_secs(28);
+pub(super) const ACTIVE_HEARTBEAT: Duration = Duration::from_secs(1);
 /// Below the idle timeout of nearly every NAT and proxy.
-const IDLE_HEARTBEAT: Duration = Duration::from_secs(25);
+pub(super) const IDLE_HEARTBEAT: Duration = Duration::from_secs(25);
 /// A late link is replaced only after this much silence, because cellular links often stall for less.
 const MIN_REPLACEMENT_SILENCE: Duration = Duration::from_secs(1);
-/// See [`Client::get_drain_time`].
+/// See [`Network::get_drain_time`].
 const DRAIN_FACTOR: u32 = 8;
+
+pub(super) struct Network {
+    pub directory: Arc<Directory>,
+    pub statuses: StatusTable,
+    pub links: LinkTable<CircuitKey>,
+    pub entries: Entries,
+    pub lookups: Lookups,
+    pub health: HealthTable,
+    pub attempts: AttemptBudget,
+    pub jitter: JitterEstimator,
+    pub rng: StdRng,
+    pub tick_at: Instant,
+    /// When this process last continued after a suspension, or replaced a credential that had no link.
+    pub resumed_at: Instant,
+    /// The driver is asking a controller for a new credential.
+    pub is_renewing: bool,
+    /// Sites that had no attached connector, and until when they are polled instead of built to.
+    offline_sites: BTreeMap<Name, Instant>,
+    tuning: Tuning,
+}
 
 #[derive(Default)]
 pub(super) struct Entries {
@@ -56,7 +81,7 @@ pub(super) struct Entries {
     search: Search,
     /// When the last dial of a search started.
     dialed_at: Instant,
-    /// See [`Client::defer_replacement`].
+    /// See [`Network::defer_replacement`].
     replacement_delay: Timer,
     /// Runs after the last link has been closed, as by a restart of all relays, and while dials are then refused.
     restart: Timer,
@@ -137,8 +162,56 @@ impl Entries {
     }
 }
 
-impl Client {
-    /// The driver measures these when it starts and when the client has been offline.
+impl Network {
+    pub fn new(directory: Arc<Directory>, tuning: Tuning, rng: StdRng) -> Self {
+        Self {
+            directory,
+            statuses: StatusTable::default(),
+            links: LinkTable::for_client(),
+            entries: Entries::default(),
+            lookups: Lookups::default(),
+            health: HealthTable::default(),
+            attempts: AttemptBudget::default(),
+            jitter: JitterEstimator::default(),
+            rng,
+            tick_at: Instant::ZERO,
+            resumed_at: Instant::ZERO,
+            is_renewing: false,
+            offline_sites: BTreeMap::new(),
+            tuning,
+        }
+    }
+
+    pub fn remove_expired(&mut self, now: Instant) {
+        self.offline_sites.retain(|_, until| now < *until);
+        self.statuses.remove_expired(crate::gossip::get_uptime(now));
+        self.health.remove_expired(now);
+    }
+
+    /// A generator for code that borrows the rest of the client. Its draws follow from the seed all the same.
+    pub fn fork_rng(&mut self) -> StdRng {
+        StdRng::seed_from_u64(self.rng.random())
+    }
+
+    pub fn request_tick(&mut self) {
+        self.tick_at = Instant::ZERO;
+    }
+
+    /// The next tick replaces an entry relay at which circuits fail.
+    pub fn record_observation(&mut self, now: Instant, observation: Observation) {
+        if self.directory.get_node(observation.to.as_str()).is_none() {
+            return;
+        }
+        if self.entries.contains_relay(&observation.to) {
+            self.request_tick();
+        }
+        self.health.record_observation(now, observation);
+    }
+
+    pub fn record_symptom(&mut self, now: Instant, node: &Name, symptom: Symptom) {
+        self.record_observation(now, Observation::at_node(node, symptom));
+    }
+
     pub fn set_region_rtts(&mut self, region_rtts: BTreeMap<Name, Duration>) {
         if self.entries.region_rtts.is_empty() {
             self.cancel_uninformed_dial(&region_rtts);
@@ -148,11 +221,11 @@ impl Client {
         self.request_tick();
     }
 
-    pub(super) fn get_health(&self, now: Instant, id: LinkId) -> LinkHealth {
+    pub fn get_health(&self, now: Instant, id: LinkId) -> LinkHealth {
         self.links.get(id).map_or(LinkHealth::Silent, |link| link.get_health(now))
     }
 
-    pub(super) fn is_link_silent(&self, id: LinkId) -> bool {
+    pub fn is_link_silent(&self, id: LinkId) -> bool {
         self.links.get(id).is_none_or(Link::is_silent)
     }
 
@@ -165,7 +238,7 @@ impl Client {
     }
 
     /// Whether the link is silent, or is late although another has been heard since.
-    pub(super) fn is_link_failing(&self, now: Instant, id: LinkId) -> bool {
+    pub fn is_link_failing(&self, now: Instant, id: LinkId) -> bool {
         let Some(link) = self.links.get(id).filter(|link| !link.is_silent()) else { return true };
         let is_heard = |other: &Link<_>| {
             other.get_health(now) == LinkHealth::Responsive && other.last_received_at() >= link.overdue_at()
@@ -174,7 +247,7 @@ impl Client {
     }
 
     /// Whether another good link would finish a new circuit before this one has finished a hop.
-    pub(super) fn has_faster_entry(&self, now: Instant, id: LinkId) -> bool {
+    pub fn has_faster_entry(&self, now: Instant, id: LinkId) -> bool {
         let Some(link) = self.links.get(id) else { return false };
         let excess = link.rtt().saturating_sub(self.get_relay_rtt(&link.peer().name));
         let others = self.entries.list.iter().filter(|entry| self.is_good(now, entry) && !entry.is_late);
@@ -189,12 +262,12 @@ impl Client {
     }
 
     /// Whether the client has tried enough relays in vain to say that it can reach none.
-    pub(super) fn have_dials_failed(&self) -> bool {
+    pub fn have_dials_failed(&self) -> bool {
         self.entries.failed_dial_count >= REFUSAL_QUORUM
     }
 
     /// Returns when this client was last suspended, or had links of which all were silent.
-    pub(super) fn get_last_silence(&self) -> Instant {
+    pub fn get_last_silence(&self) -> Instant {
         self.entries.silent_at.max(self.resumed_at)
     }
 
@@ -213,7 +286,7 @@ impl Client {
     }
 
     /// Without `late_circuits`, it rates relays for a circuit that no stream waits for.
-    pub(super) fn create_risk_view<'a>(&'a self, now: Instant, late_circuits: Option<Vec<&'a [Name]>>) -> RiskView<'a> {
+    pub fn create_risk_view<'a>(&'a self, now: Instant, late_circuits: Option<Vec<&'a [Name]>>) -> RiskView<'a> {
         let links = || self.links.iter().map(|(_, link)| (link, link.get_health(now)));
         let responsive = links().filter(|(_, health)| *health == LinkHealth::Responsive);
         let heard_entries: Vec<_> = responsive.map(|(link, _)| (&link.peer().name, link.last_received_at())).collect();
@@ -231,12 +304,12 @@ impl Client {
         }
     }
 
-    pub(super) fn get_region(&self, relay: &Name) -> Option<&Name> {
+    pub fn get_region(&self, relay: &Name) -> Option<&Name> {
         self.directory.get_relay_region(relay)
     }
 
     /// A single sample can be inflated by any amount, and relays of one region are equally near.
-    pub(super) fn get_relay_rtt(&self, relay: &Name) -> Duration {
+    pub fn get_relay_rtt(&self, relay: &Name) -> Duration {
         let region = self.get_region(relay);
         let links = self.links.iter().map(|(_, link)| link).filter(|link| self.get_region(&link.peer().name) == region);
         let measured = region.and_then(|region| self.entries.region_rtts.get(region)).copied();
@@ -244,18 +317,18 @@ impl Client {
     }
 
     /// Returns the RTT of `link` with a healthy entry relay.
-    pub(super) fn estimate_access_rtt(&self, link: LinkId) -> Duration {
+    pub fn estimate_access_rtt(&self, link: LinkId) -> Duration {
         self.links.get(link).and_then(|link| link.min_rtt()).unwrap_or(UNKNOWN_RTT) + self.get_access_delay()
     }
 
     /// Returns the delay in the access link's queue, which all links share.
-    pub(super) fn get_access_delay(&self) -> Duration {
+    pub fn get_access_delay(&self) -> Duration {
         let links = self.links.iter().map(|(_, link)| link).filter(|link| !link.is_silent());
         links.filter_map(|link| Some(link.rtt().saturating_sub(link.min_rtt()?))).min().unwrap_or_default()
     }
 
     /// How long spare links and circuits wait after a failure, while the repeated data needs a full access link.
-    pub(super) fn get_drain_time(&self) -> Duration {
+    pub fn get_drain_time(&self) -> Duration {
         DRAIN_FACTOR * self.get_access_delay()
     }
 
@@ -265,7 +338,7 @@ impl Client {
     }
 
     /// Returns the best link for a new circuit.
-    pub(super) fn select_entry(&self, now: Instant, model: &PathModel<'_>) -> Option<LinkId> {
+    pub fn select_entry(&self, now: Instant, model: &PathModel<'_>) -> Option<LinkId> {
         let is_usable =
             |entry: &&Entry| matches!(self.get_health(now, entry.link), LinkHealth::Responsive | LinkHealth::Late);
         let get_excess_delay = |entry: &Entry| self.links.get(entry.link)?.get_excess_delay(now);
@@ -285,69 +358,18 @@ impl Client {
     }
 
     /// Returns a link that can answer a query.
-    pub(super) fn select_any_entry(&self, now: Instant) -> Option<LinkId> {
+    pub fn select_any_entry(&self, now: Instant) -> Option<LinkId> {
         self.select_entry(now, &self.create_model(now, Vec::new(), false, false))
     }
 
-    /// A link is watched while it carries the preferred subflow of a session with streams, or during an outage.
-    pub(super) fn update_heartbeats(&mut self, now: Instant) {
-        let mut intervals: BTreeMap<_, _> = self.entries.list.iter().map(|it| (it.link, IDLE_HEARTBEAT)).collect();
-        let has_several_regions = self.has_several_regions();
-        for (key, session) in self.engine.sessions.iter().filter(|(_, session)| !session.streams.is_empty()) {
-            self.sessions[key].is_quiet = self.is_session_quiet(now, key);
-            let state = &self.sessions[key];
-            // The loss of a subflow that the session has just left is still a break.
-            let subflows =
-                session.preferred().into_iter().chain(session.subflows.iter().filter(|it| !it.is_released()));
-            let builds = state.builds.iter().copied().filter(|_| session.outage().is_some());
-            let links = subflows.map(|it| it.circuit).chain(builds).map(|circuit| self.circuits[circuit].link);
-            for id in links.chain(state.watch.subscribed_links.first().copied()) {
-                let interval = match self.links.get(id).filter(|_| state.is_quiet) {
-                    None => ACTIVE_HEARTBEAT,
-                    // The connector reports any failure over the subflow that avoids it.
-                    Some(_) if has_several_regions => IDLE_HEARTBEAT,
-                    Some(link) => link.find_heartbeat_interval(QUIET_DETECTION_TIME).max(ACTIVE_HEARTBEAT),
-                };
-                intervals.entry(id).and_modify(|lowest| *lowest = interval.min(*lowest));
-            }
-        }
-        intervals.into_iter().for_each(|(id, interval)| self.set_heartbeat(now, id, interval));
-    }
-
-    /// Whether the session is unused, and would resume on a subflow that it has after any relay or region failed.
-    /// See `journal/quiet-links.md`.
-    fn is_session_quiet(&self, now: Instant, key: SessionKey) -> bool {
-        let session = &self.engine.sessions[key];
-        !session.is_in_use(now - QUIET_DELAY)
-            && session.outage().is_none()
-            && session.subflows.iter().all(|it| !it.is_reported() && !self.is_draining(it.circuit))
-            && session.streams.values().all(|&it| self.engine.streams[it].lease.unwrap_or(session.lease) != Lease::MIN)
-            && !self.has_common_point(key, MAX_SUBFLOW_COUNT)
-    }
-
-    /// A session that has stopped being quiet cannot wait for the next periodic tick.
-    pub(super) fn review_quiet_session(&mut self, now: Instant, key: SessionKey) {
-        if self.sessions[key].is_quiet && !self.is_session_quiet(now, key) {
-            self.sessions[key].is_quiet = false;
-            self.watch_session(now, key);
-        }
-    }
-
-    /// Starts to watch the link of the session's preferred subflow, because a stream now depends on it.
-    pub(super) fn watch_session(&mut self, now: Instant, key: SessionKey) {
-        if let Some(subflow) = self.engine.sessions[key].preferred() {
-            self.set_heartbeat(now, self.circuits[subflow.circuit].link, ACTIVE_HEARTBEAT);
-        }
-    }
-
-    fn set_heartbeat(&mut self, now: Instant, id: LinkId, interval: Duration) {
+    pub fn set_heartbeat(&mut self, now: Instant, id: LinkId, interval: Duration) {
         if self.links.set_heartbeat_interval(id, interval, true) && interval == ACTIVE_HEARTBEAT {
             self.links.check_liveness(now, id);
         }
     }
 
     /// When one link's reply is late, pings the others, so that their state is known by the time it is declared silent.
-    pub(super) fn check_alternatives(&mut self, now: Instant) {
+    pub fn check_alternatives(&mut self, now: Instant) {
         let mut has_become_late = false;
         for entry in &mut self.entries.list {
             let is_late = self.links.get(entry.link).is_some_and(|link| link.is_overdue(now));
@@ -359,28 +381,44 @@ impl Client {
         }
     }
 
-    /// Pings every link. The driver calls this when the machine wakes from sleep.
     pub fn check_all_links(&mut self, now: Instant) {
         self.entries.list.iter().for_each(|entry| self.links.check_liveness(now, entry.link));
     }
 
-    pub(super) fn get_overdue_time(&self) -> Instant {
+    pub fn get_overdue_time(&self) -> Instant {
         let links = self.entries.list.iter().filter(|entry| !entry.is_late).filter_map(|it| self.links.get(it.link));
         links.map(Link::overdue_at).min().unwrap_or(Instant::NEVER)
     }
 
-    pub(super) fn handle_entry_revived(&mut self, now: Instant, id: LinkId) {
-        let circuits: Vec<_> = self.links.get(id).into_iter().flat_map(Link::circuits).collect();
-        for circuit in circuits {
-            let session = self.circuits.get(circuit).and_then(|state| self.engine.sessions.get(state.session));
-            if session.and_then(|session| session.find_subflow(circuit)).is_some_and(|subflow| subflow.is_suspect()) {
-                self.engine.probe_subflow(now, circuit);
-            }
-        }
-    }
-
-    pub(super) fn retire_entry(&mut self, id: LinkId) {
+    pub fn retire_entry(&mut self, id: LinkId) {
         self.entries.find_mut(id).into_iter().for_each(|entry| entry.state = EntryState::Retiring);
         self.request_tick();
+    }
+
+    pub fn create_model<'a>(
+        &'a self,
+        now: Instant,
+        others: Vec<&'a Path>,
+        avoids_regions: bool,
+        is_urgent: bool,
+    ) -> PathModel<'a> {
+        let view = self.create_risk_view(now, is_urgent.then(Vec::new));
+        let get_risk = move |entry: &_, relay: &_| view.rate_relay(entry, relay);
+        PathModel::new(&self.directory, &self.statuses, others, avoids_regions, get_risk)
+    }
+
+    pub fn has_several_regions(&self) -> bool {
+        self.directory.mesh().regions().nth(1).is_some()
+    }
+
+    /// Whether a relay that has accepted the credential can be heard.
+    pub fn is_admitted(&self) -> bool {
+        self.links.iter().any(|(_, link)| link.is_welcomed() && !link.is_silent())
+    }
+
+    /// Finds the best path from the entry relay of `link`.
+    pub fn find_path(&self, model: &PathModel<'_>, link: LinkId, connector: &Name, rng: &mut impl Rng) -> Option<Path> {
+        let entries: Vec<_> = self.entries.select_relays().collect();
+        model.select_path(&self.links.get(link)?.peer().name, connector, &entries, rng)
     }
 }

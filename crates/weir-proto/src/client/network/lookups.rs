@@ -1,36 +1,39 @@
-//! Brings the directory up to date before a refusal becomes final, and applies each new version.
+//! Brings the directory up to date before a refusal becomes final.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
-use weir_directory::{Directory, Name, StatusBody};
+use weir_directory::{Credential, Name, StatusBody};
 
-use super::{Client, requests::OPEN_TIMEOUT};
+use super::{MAX_DIAL_TIME, Network};
 use crate::{
     Instant,
-    endpoint::SessionKey,
+    client::refusals::is_outdated,
     link::LinkId,
     time::Timer,
     wire::{Gossip, Reason},
 };
 
+/// Covers a cold start over a satellite link and the connector's connect timeout.
+pub(in crate::client) const OPEN_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long a stream waits while no relay at all can be reached, and the same once several dials have failed.
+pub(super) const OFFLINE_TIMEOUT: Duration = Duration::from_secs(12);
+pub(in crate::client) const KNOWN_OFFLINE_TIMEOUT: Duration = Duration::from_secs(4);
+/// How long it waits for a renewal when relays refuse the credential.
+const REFUSAL_TIMEOUT: Duration = Duration::from_secs(5);
 /// An idle client fetches the directory this often, and ten times in its credential's lifetime, so that it learns of new
 /// relays, controllers and signing keys while the old ones still work.
 const MAX_REFRESH_INTERVAL: Duration = Duration::from_secs(15 * 60);
 const MIN_REFRESH_INTERVAL: Duration = Duration::from_secs(5);
-/// How long a name that one relay lacks waits for a second relay's answer, beyond the round trips of a dial.
-const SECOND_ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 const SECOND_ENTRY_HOLD: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
-pub(super) struct Lookups {
+pub(in crate::client) struct Lookups {
     /// When the newest unfinished lookup started.
     requested_at: Option<Instant>,
     /// The two relays that have answered the newest queries, and when those were sent. The newest is first.
     answers: Vec<(Instant, Name)>,
     /// While it runs, a client without sessions keeps a second entry relay.
     pub second_link_demand: Timer,
-    /// The directory that the statuses, sessions and requests were last checked against.
-    applied: Option<Arc<Directory>>,
     /// The links whose last answer has left out an update, with their relay's version.
     newer_versions: BTreeMap<LinkId, u64>,
     /// By site: when the last answer arrived, if it named only connectors that this client knows there.
@@ -42,17 +45,25 @@ impl Lookups {
         self.newer_versions.remove(&link);
         self.newer_versions.extend(newer_version.map(|version| (link, version)));
     }
+
+    /// `relay` has answered a query that was sent at `sent_at`. Returns false if it has left out an update.
+    pub fn record_answer(&mut self, link: LinkId, relay: &Name, sent_at: Instant) -> bool {
+        let is_current = !self.newer_versions.contains_key(&link);
+        self.answers.extend(is_current.then(|| (sent_at, relay.clone())));
+        self.answers.sort_by(|first, second| second.cmp(first));
+        self.answers.dedup_by(|next, previous| next.1 == previous.1);
+        self.answers.truncate(2);
+        is_current
+    }
 }
 
-impl Client {
-    /// Starts to fetch the newest directory. [`Self::check_lookup`] has the result.
+impl Network {
     pub fn start_lookup(&mut self, now: Instant) {
         self.lookups.requested_at = self.lookups.requested_at.max(Some(now));
         self.record_user_demand(now);
         self.request_tick();
     }
 
-    /// Returns `Ok` once the directory is at least as recent as `started_at`, and `None` while the lookup continues.
     pub fn check_lookup(&self, now: Instant, started_at: Instant) -> Option<Result<(), Reason>> {
         if self.is_directory_confirmed(now, started_at) {
             return Some(Ok(()));
@@ -61,25 +72,25 @@ impl Client {
         (now - started_at.max(self.resumed_at) >= timeout).then_some(Err(reason))
     }
 
-    pub(super) fn is_directory_current(&self, since: Instant) -> bool {
+    pub(in crate::client) fn is_directory_current(&self, since: Instant) -> bool {
         self.get_answer_time(0) >= since
     }
 
     /// Like [`Self::is_directory_current`], by two relays. One alone may be revoked or cut off without knowing it.
-    pub(super) fn is_directory_confirmed(&self, now: Instant, since: Instant) -> bool {
+    pub(in crate::client) fn is_directory_confirmed(&self, now: Instant, since: Instant) -> bool {
         let rtt = self.links.iter().filter_map(|(_, link)| link.min_rtt()).max().unwrap_or_default();
         !self.is_directory_outdated()
-            && self.get_answer_time(usize::from(now - since < SECOND_ANSWER_TIMEOUT + 6 * rtt)) >= since
+            && self.get_answer_time(usize::from(now - since < MAX_DIAL_TIME + 6 * rtt)) >= since
     }
 
     /// Whether an entry relay has announced a newer version.
-    pub(super) fn is_directory_outdated(&self) -> bool {
+    pub(in crate::client) fn is_directory_outdated(&self) -> bool {
         self.lookups.newer_versions.values().any(|&version| version > self.directory.version())
     }
 
     /// An answer has the status of each connector that the relay's directory gives to `sites`. That shows whether a
     /// pending update adds a replica. The status of an unknown relay may mean a new path to one.
-    pub(super) fn record_replicas(&mut self, now: Instant, sites: Vec<Name>, answer: &Gossip) {
+    pub(in crate::client) fn record_replicas(&mut self, now: Instant, sites: Vec<Name>, answer: &Gossip) {
         let are_nodes_known = answer.statuses.iter().all(|(it, _)| it.verify(&self.directory));
         for site in sites {
             let (known, statuses) = (self.directory.mesh().get_connectors(&site), answer.statuses.iter());
@@ -93,7 +104,7 @@ impl Client {
     }
 
     /// Whether an answer from `since` on has shown that the pending update adds no replica to `site`.
-    pub(super) fn are_replicas_known(&self, site: &Name, since: Instant) -> bool {
+    pub(in crate::client) fn are_replicas_known(&self, site: &Name, since: Instant) -> bool {
         self.lookups.confirmed_sites.get(site).is_some_and(|&time| time >= since)
     }
 
@@ -101,22 +112,15 @@ impl Client {
         self.lookups.answers.get(index).map_or(Instant::ZERO, |&(sent_at, _)| sent_at)
     }
 
-    /// `relay` has answered a query that was sent at `sent_at`.
-    pub(super) fn record_answer(&mut self, now: Instant, relay: Name, sent_at: Instant) {
-        let answers = &mut self.lookups.answers;
-        answers.push((sent_at, relay));
-        answers.sort_by(|first, second| second.cmp(first));
-        answers.dedup_by(|next, previous| next.1 == previous.1);
-        answers.truncate(2);
-        self.resolve_streams(now);
-        self.maintain_lookups(now);
-    }
-
-    /// Queries the entry relays for the lookups and the deferred streams. Returns whether none is waiting.
-    pub(super) fn maintain_lookups(&mut self, now: Instant) -> bool {
+    /// Queries the entry relays for the lookups, and for streams that need an answer from `lookup_at` on. Returns whether none is waiting.
+    pub(in crate::client) fn query_directory(
+        &mut self,
+        now: Instant,
+        credential: &Credential,
+        lookup_at: Option<Instant>,
+    ) -> bool {
         self.lookups.requested_at = self.lookups.requested_at.filter(|&time| self.check_lookup(now, time).is_none());
-        let since = self.lookups.requested_at.max(self.get_latest_lookup_time(now));
-        let credential = self.identity.credential();
+        let since = self.lookups.requested_at.max(lookup_at);
         let interval = Duration::from_secs(credential.expires_at.saturating_sub(credential.issued_at) / 10);
         self.lookups
             .newer_versions
@@ -136,38 +140,19 @@ impl Client {
         since.is_none() && !is_behind
     }
 
-    /// Stops using the nodes and the resolved names that a new directory no longer has.
-    pub(super) fn apply_directory(&mut self, now: Instant) {
-        let previous = self.lookups.applied.replace(self.directory.clone());
-        if previous.as_ref().is_some_and(|it| it.version() == self.directory.version()) {
-            return;
-        }
-        self.statuses.remove_unlisted(&self.directory);
-        previous.iter().for_each(|previous| self.abandon_revoked_connectors(now, previous));
-        for key in self.sessions.keys().filter(|&key| self.has_connector_left(key)).collect::<Vec<_>>() {
-            self.reroute_streams(now, key);
-        }
-        self.retarget_streams(now);
-        // The tick closes the links to relays that are no longer listed.
-        self.request_tick();
-    }
-
-    /// Ends the sessions and builds whose connector no longer has the keys that it had in `previous`. Honest relays close
-    /// its links, but others need not.
-    fn abandon_revoked_connectors(&mut self, now: Instant, previous: &Directory) {
-        let is_revoked = |name: &Name| previous.get_node(name.as_str()) != self.directory.get_node(name.as_str());
-        let has_revoked_connector = |&key: &SessionKey| {
-            let paths = self.sessions[key].builds.iter().filter_map(|&build| self.get_path(build));
-            self.engine.sessions[key].peer.iter().chain(paths.map(|path| &path.connector)).any(is_revoked)
-        };
-        for key in self.sessions.keys().filter(has_revoked_connector).collect::<Vec<_>>() {
-            self.abandon_session(now, key, Reason::ConnectorLinkLost);
-        }
-    }
-
-    /// Whether the session's connector has been revoked, or has moved to another site.
-    pub(super) fn has_connector_left(&self, key: SessionKey) -> bool {
-        let connectors = self.directory.mesh().get_connectors(&self.sessions[key].route.site);
-        self.engine.sessions[key].peer.as_ref().is_some_and(|peer| !connectors.contains(peer))
+    /// Returns how long a request waits while no relay can be heard, and why it then fails. `None` while online.
+    pub(in crate::client) fn get_offline_timeout(&self) -> Option<(Duration, Reason)> {
+        Some(match self.refusal() {
+            _ if self.is_online() => return None,
+            _ if let Some(error) = self.entries.refusals.get_any().filter(|&error| is_outdated(error)) => {
+                (if self.is_renewing { OPEN_TIMEOUT } else { REFUSAL_TIMEOUT }, Reason::Refused(error))
+            }
+            None if let Some(error) = self.entries.refusals.get_any() => (REFUSAL_TIMEOUT, Reason::Refused(error)),
+            None if self.have_dials_failed() => {
+                (self.get_redial_time().clamp(KNOWN_OFFLINE_TIMEOUT, OFFLINE_TIMEOUT), Reason::NetworkUnavailable)
+            }
+            None => (OFFLINE_TIMEOUT, Reason::NetworkUnavailable),
+            Some(error) => (Duration::ZERO, Reason::Refused(error)),
+        })
     }
 }

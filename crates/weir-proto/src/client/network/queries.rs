@@ -2,12 +2,11 @@
 
 use std::{sync::Arc, time::Duration};
 
-use weir_directory::{Directory, DirectoryError, Name, Scope, Update, health::HealthView};
+use weir_directory::{Directory, DirectoryError, Identity, Name, Scope, Update, health::HealthView};
 
-use super::{Entries, EntryState};
+use super::{Entries, EntryState, Network, has_connector};
 use crate::{
     Instant,
-    client::{Client, builder::has_connector},
     gossip::insert_statuses,
     link::{Link, LinkId, MIN_UPDATE_WINDOW},
     wire::Gossip,
@@ -50,6 +49,10 @@ impl Entries {
         })
     }
 
+    pub fn list_queried_sites(&self, link: LinkId) -> Vec<Name> {
+        self.find(link).and_then(|entry| Some(entry.sent_query.as_ref()?.0.clone())).unwrap_or_default()
+    }
+
     pub fn invalidate_statuses(&mut self, site: &Name) {
         for entry in &mut self.list {
             entry.answered_sites.remove(site);
@@ -57,12 +60,10 @@ impl Entries {
     }
 }
 
-impl Client {
-    pub(in crate::client) fn send_queries(&mut self, now: Instant) {
+impl Network {
+    /// A query subscribes to its sites if `is_interrupted` accepts one.
+    pub(in crate::client) fn send_queries(&mut self, now: Instant, is_interrupted: impl Fn(&Name) -> bool) {
         let update_link = self.select_update_link(now);
-        let is_interrupted = |site| {
-            self.sessions.iter().any(|(key, it)| it.route.site == site && self.engine.sessions[key].outage().is_some())
-        };
         for entry in self.entries.list.iter_mut().filter(|entry| entry.sent_query.is_none()) {
             if self.links.get(entry.link).is_some_and(Link::is_connected)
                 && let Some(mut sites) = entry.next_query.take()
@@ -72,7 +73,7 @@ impl Client {
                 entry.sent_query = Some((query_sites.clone(), now));
                 let directory_version = self.directory.version();
                 let update_window = if update_link == Some(entry.link) { MIN_UPDATE_WINDOW } else { 0 };
-                let is_subscribed = query_sites.iter().cloned().any(is_interrupted);
+                let is_subscribed = query_sites.iter().any(&is_interrupted);
                 self.links.send_gossip(
                     entry.link,
                     &Gossip { directory_version, query_sites, update_window, is_subscribed, ..Gossip::default() },
@@ -97,8 +98,8 @@ impl Client {
     }
 
     /// Returns whether the directory has changed.
-    fn apply_update(&mut self, update: Update) -> bool {
-        let result = Directory::apply_update(Some(&self.directory), &self.identity.chain, Scope::Public, update);
+    fn apply_update(&mut self, identity: &Identity, update: Update) -> bool {
+        let result = Directory::apply_update(Some(&self.directory), &identity.chain, Scope::Public, update);
         if let Err(error) = &result
             && !matches!(error, DirectoryError::NotNewer { .. })
         {
@@ -107,12 +108,11 @@ impl Client {
         result.map(|directory| self.directory = Arc::new(directory)).is_ok()
     }
 
-    pub(in crate::client) fn handle_update(&mut self, now: Instant, update: Update) {
-        if self.apply_update(update) {
+    pub(in crate::client) fn handle_update(&mut self, identity: &Identity, update: Update) {
+        if self.apply_update(identity, update) {
             // Earlier answers may have had statuses of nodes that the directory did not list.
             self.entries.list.iter_mut().for_each(|entry| entry.answered_sites.clear());
             self.entries.request_directories(None);
-            self.apply_directory(now);
         }
     }
 
@@ -127,44 +127,40 @@ impl Client {
         outdated.map(|held| held.name.clone()).collect::<Vec<_>>().iter().for_each(|name| self.statuses.remove(name));
     }
 
-    pub(in crate::client) fn handle_gossip(&mut self, now: Instant, id: LinkId, mut gossip: Gossip) {
-        if gossip.is_notification {
-            return self.handle_notification(now, id);
-        }
-        let has_update = gossip.update.take().map(|update| self.apply_update(update)).is_some();
+    /// Stores the directory and the statuses of an answer. [`Self::finish_query`] follows when sessions have seen them.
+    pub(in crate::client) fn store_answer(
+        &mut self,
+        now: Instant,
+        id: LinkId,
+        identity: &Identity,
+        gossip: &mut Gossip,
+    ) {
+        let has_update = gossip.update.take().map(|update| self.apply_update(identity, update)).is_some();
         let is_behind = !has_update && gossip.directory_version > self.directory.version();
         self.lookups.record_version(id, is_behind.then_some(gossip.directory_version));
         if is_behind {
-            let query = self.entries.find(id).and_then(|entry| entry.sent_query.clone());
-            query.into_iter().for_each(|(sites, _)| self.record_replicas(now, sites, &gossip));
+            self.record_replicas(now, self.entries.list_queried_sites(id), gossip);
             self.request_tick();
         } else {
             self.links.expect_update(now, id, false);
         }
-        self.remove_former_attachments(id, &gossip);
-        insert_statuses(&mut self.statuses, &self.directory, &mut gossip, now);
-        self.apply_directory(now);
+        self.remove_former_attachments(id, gossip);
+        insert_statuses(&mut self.statuses, &self.directory, gossip, now);
         self.jitter.set_link_jitter(HealthView::new(&self.directory, &self.statuses).estimate_common_jitter());
-        self.update_margin(now);
-        let sites = self.entries.find(id).and_then(|entry| Some(entry.sent_query.as_ref()?.0.clone()));
         if let Some(entry) = self.entries.find(id) {
             self.health.record_list(now, &entry.name, gossip.unreachable_relays.clone());
         }
-        self.record_observations(now, id, &sites.unwrap_or_default(), &gossip);
-        (self.groups, self.relay_clock) = (gossip.groups, Some((gossip.unix_time, now)));
+    }
+
+    /// Returns whether the answer shows that the directory is current.
+    pub(in crate::client) fn finish_query(&mut self, now: Instant, id: LinkId, is_draining: bool) -> bool {
         self.entries.last_rtt = self.links.get(id).and_then(Link::min_rtt).unwrap_or(self.entries.last_rtt);
-        let Some(entry) = self.entries.find_mut(id) else { return };
-        if gossip.is_draining {
+        let Some(entry) = self.entries.find_mut(id) else { return false };
+        if is_draining {
             entry.state = EntryState::Retiring;
         }
-        if let Some((sites, sent_at)) = entry.sent_query.take() {
-            entry.answered_sites.extend(sites.into_iter().map(|site| (site, now)));
-            let relay = entry.name.clone();
-            if !is_behind {
-                self.record_answer(now, relay, sent_at);
-            }
-        }
-        self.continue_waiting_builds(now, id);
-        self.continue_reviews(now);
+        let Some((sites, sent_at)) = entry.sent_query.take() else { return false };
+        entry.answered_sites.extend(sites.into_iter().map(|site| (site, now)));
+        self.lookups.record_answer(id, &entry.name, sent_at)
     }
 }

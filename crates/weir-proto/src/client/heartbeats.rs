@@ -1,0 +1,72 @@
+//! Chooses each link's heartbeat from the sessions that depend on it. See `journal/quiet-links.md`.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use super::{
+    Client,
+    network::{ACTIVE_HEARTBEAT, IDLE_HEARTBEAT},
+};
+use crate::{
+    Instant,
+    endpoint::{MAX_SUBFLOW_COUNT, SessionKey},
+    wire::Lease,
+};
+
+/// In a network of one region, all of a quiet session's relays may fail together. Its link is then found silent within
+/// this time. The relay's own heartbeat takes 0.5 s longer.
+const QUIET_DETECTION_TIME: Duration = Duration::from_millis(4200);
+/// A session is quiet after this long without use. By then an idle heartbeat has checked the links of its standbys.
+const QUIET_DELAY: Duration = Duration::from_secs(28);
+
+impl Client {
+    /// A link is watched while it carries the preferred subflow of a session with streams, or during an outage.
+    pub(super) fn update_heartbeats(&mut self, now: Instant) {
+        let mut intervals: BTreeMap<_, _> = self.network.links.iter().map(|(id, _)| (id, IDLE_HEARTBEAT)).collect();
+        let has_several_regions = self.network.has_several_regions();
+        for (key, session) in self.engine.sessions.iter().filter(|(_, session)| !session.streams.is_empty()) {
+            self.sessions[key].is_quiet = self.is_session_quiet(now, key);
+            let state = &self.sessions[key];
+            // The loss of a subflow that the session has just left is still a break.
+            let subflows =
+                session.preferred().into_iter().chain(session.subflows.iter().filter(|it| !it.is_released()));
+            let builds = state.builds.iter().copied().filter(|_| session.outage().is_some());
+            let links = subflows.map(|it| it.circuit).chain(builds).map(|circuit| self.circuits[circuit].link);
+            for id in links.chain(state.watch.subscribed_links.first().copied()) {
+                let interval = match self.network.links.get(id).filter(|_| state.is_quiet) {
+                    None => ACTIVE_HEARTBEAT,
+                    // The connector reports any failure over the subflow that avoids it.
+                    Some(_) if has_several_regions => IDLE_HEARTBEAT,
+                    Some(link) => link.find_heartbeat_interval(QUIET_DETECTION_TIME).max(ACTIVE_HEARTBEAT),
+                };
+                intervals.entry(id).and_modify(|lowest| *lowest = interval.min(*lowest));
+            }
+        }
+        intervals.into_iter().for_each(|(id, interval)| self.network.set_heartbeat(now, id, interval));
+    }
+
+    /// Whether the session is unused, and would resume on a subflow that it has after any relay or region failed.
+    /// See `journal/quiet-links.md`.
+    fn is_session_quiet(&self, now: Instant, key: SessionKey) -> bool {
+        let session = &self.engine.sessions[key];
+        !session.is_in_use(now - QUIET_DELAY)
+            && session.outage().is_none()
+            && session.subflows.iter().all(|it| !it.is_reported() && !self.is_draining(it.circuit))
+            && session.streams.values().all(|&it| self.engine.streams[it].lease.unwrap_or(session.lease) != Lease::MIN)
+            && !self.has_common_point(key, MAX_SUBFLOW_COUNT)
+    }
+
+    /// A session that has stopped being quiet cannot wait for the next periodic tick.
+    pub(super) fn review_quiet_session(&mut self, now: Instant, key: SessionKey) {
+        if self.sessions[key].is_quiet && !self.is_session_quiet(now, key) {
+            self.sessions[key].is_quiet = false;
+            self.watch_session(now, key);
+        }
+    }
+
+    /// Starts to watch the link of the session's preferred subflow, because a stream now depends on it.
+    pub(super) fn watch_session(&mut self, now: Instant, key: SessionKey) {
+        if let Some(subflow) = self.engine.sessions[key].preferred() {
+            self.network.set_heartbeat(now, self.circuits[subflow.circuit].link, ACTIVE_HEARTBEAT);
+        }
+    }
+}

@@ -1,0 +1,101 @@
+//! Finds a site's connectors in the statuses, and decides when none can be reached.
+//!
+//! One entry relay cannot tell its own isolation from the failure of a site's last relays, so the client leaves it and
+//! asks one in another region.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use weir_directory::{Name, Status, StatusBody};
+
+use super::Network;
+use crate::{Instant, client::health::Symptom, wire::Reason};
+
+/// How long a new session tries a site that has no attached connector, which covers a connector's restart.
+pub(in crate::client) const SITE_OFFLINE_TIMEOUT: Duration = Duration::from_secs(2);
+/// In a network of one region, this many entry relays must agree that a site is unreachable.
+const ENTRY_QUORUM: usize = 3;
+/// An entry relay that has lost this many relays, or a third of them, may lack a site's statuses for that reason.
+const MIN_PARTITION_SIZE: usize = 8;
+
+/// The connectors that a session may use.
+#[derive(Debug, Clone, Copy)]
+pub(in crate::client) struct SiteTarget<'a> {
+    pub site: &'a Name,
+    pub excluded_connectors: &'a [Name],
+}
+
+pub(in crate::client) fn has_connector(status: &Status, connector: &Name) -> bool {
+    matches!(&status.body, StatusBody::Relay(relay) if relay.connector_rtts.contains_key(connector))
+}
+
+impl Network {
+    pub(in crate::client) fn get_attached_connectors(&self, site: &Name) -> impl Iterator<Item = &Name> {
+        let connectors = self.directory.mesh().get_connectors(site).iter();
+        connectors.filter(|name| self.statuses.iter().any(|it| has_connector(it, name)))
+    }
+
+    /// Whether the connector's own status leaves it a candidate for `service`.
+    pub(in crate::client) fn is_connector_suitable(&self, connector: &Name, service: &Name) -> bool {
+        self.statuses.get(connector.as_str()).is_none_or(|status| {
+            let is_unhealthy =
+                matches!(&status.body, StatusBody::Connector(body) if body.unhealthy_services.contains(service));
+            !status.is_draining && !is_unhealthy
+        })
+    }
+
+    /// Iterates over the relays that list `connector` and are not draining. A stopped relay's status lists it until the
+    /// status expires, even if the connector has stopped too.
+    pub(in crate::client) fn select_last_relays(&self, connector: &Name) -> impl Iterator<Item = &Name> {
+        self.statuses.iter().filter(|it| !it.is_draining && has_connector(it, connector)).map(|it| &it.name)
+    }
+
+    /// Whether `entry` reaches no last relay of a connector that `target` allows.
+    pub(in crate::client) fn is_cut_off(&self, now: Instant, target: SiteTarget<'_>, entry: &Name) -> bool {
+        let unreachable = self.health.list_unreachable(now, entry);
+        let may_use = |it: &&Name| !target.excluded_connectors.contains(it);
+        let connectors = self.directory.mesh().get_connectors(target.site).iter().filter(may_use);
+        let mut lasts =
+            self.statuses.iter().filter(|it| connectors.clone().any(|name| has_connector(it, name))).peekable();
+        let partition_size = MIN_PARTITION_SIZE.min(self.directory.mesh().relay_count().div_ceil(3));
+        (lasts.peek().is_some() || unreachable.len() >= partition_size)
+            && lasts.all(|it| unreachable.contains(&it.name))
+    }
+
+    /// Starts to replace `entry` if it is cut off from the target's site, and returns whether it did. A later build may
+    /// try it all the same, since its reports can be outdated.
+    pub(in crate::client) fn leave_isolated_entry(
+        &mut self,
+        now: Instant,
+        target: SiteTarget<'_>,
+        entry: &Name,
+    ) -> bool {
+        let is_new = self.is_cut_off(now, target, entry)
+            && !self.is_site_unreachable(now, target)
+            && !self.health.has_symptom(now, entry, |symptom| symptom == Symptom::Isolated);
+        if is_new {
+            self.record_symptom(now, entry, Symptom::Isolated);
+        }
+        is_new
+    }
+
+    /// Whether enough entry relays agree that the last relays of the target's site are unreachable.
+    pub(in crate::client) fn is_site_unreachable(&self, now: Instant, target: SiteTarget<'_>) -> bool {
+        let entries =
+            self.health.select_lists(now).map(|(entry, _)| entry).filter(|it| self.is_cut_off(now, target, it));
+        match self.has_several_regions() {
+            true => entries.map(|entry| self.get_region(entry)).collect::<BTreeSet<_>>().len() > 1,
+            false => entries.count() >= ENTRY_QUORUM,
+        }
+    }
+
+    pub(in crate::client) fn is_site_offline(&self, now: Instant, site: &Name) -> bool {
+        self.offline_sites.get(site).is_some_and(|&until| now < until)
+            && self.get_attached_connectors(site).next().is_none()
+    }
+
+    /// The record expires, so that a build and its timeout find an entry relay that withholds its answers.
+    pub(in crate::client) fn record_offline_site(&mut self, now: Instant, site: &Name) -> Reason {
+        self.offline_sites.insert(site.clone(), now + SITE_OFFLINE_TIMEOUT);
+        Reason::SiteOffline
+    }
+}
