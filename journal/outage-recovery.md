@@ -38,4 +38,6 @@ on the new path waited 28 ms behind them in 3 of 80 seeds. After a pong, the lin
 
 ## Not reached
 
+- Beside a download or typed keys, single runs on a loaded machine had echoes after 2.2 to 7.5 s, and half the rate after 10 to 16 s.
+  Even an outage of 2 s makes both links silent, and the streams are interrupted.
 - It needs Linux 6.15 at both ends. Windows and macOS clients still dial and build.

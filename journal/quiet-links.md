@@ -1,7 +1,8 @@
 # Quiet links, and circuits built ahead
 
-**Decision: a session that has been unused for 28 s, and has a subflow around any relay or region, needs no heartbeat of its
-own. Its connector reports the break. On links of 200 ms or more, the client keeps a circuit to the four likeliest sites.**
+**Decision: a session that has been unused for 28 s, and has a subflow around any relay or region, has a heartbeat of 2.5 s
+instead of 1 s. A heartbeat of 25 s saved four times the packets, and lost because it broke the 5 s promise. On links of 200 ms
+or more, the client keeps a circuit to the four likeliest sites.**
 
 ## Idle links
 
@@ -14,29 +15,36 @@ link. In a run with 40,000 clients, heartbeats and probes used two thirds of the
 | Entry relays watch each other for the client | Not built. It needs further links with server heartbeats, and the connector already knows |
 | TCP keepalives | Not built. They do not find a hung process, and proxies do not count them |
 | Slower heartbeats for sessions in use too, since late replies find a failure | Built and removed. In the simulator, a stream on a full 128 kbit/s link resumed after 5.1 s, and a download stayed on a lossy relay |
-| **25 s if no relay or region is on all subflows. In a network of one region, as slow as a report in 5 s allows** | Chosen |
+| 25 s if no relay or region is on all subflows, since the connector then reports any such failure | Built and removed. See below |
+| **As slow as a report within 5 s allows: 4.2 s less the link's timeout** | Chosen |
 
-**Wrong guess: the standbys need no watching.** If the entry relay of the only subflow outside the home region hangs, only the
-connector learns it. The region's failure 5 s later was then reported after up to 27 s. The connector now tells an unused session
-about a lost standby, which costs one cell each way.
+Real processes and OpenSSH on an emulated hotel link, 100 s after 30 s without a key, one run each:
 
-The price is that an outage of the client itself is reported after up to 30 s if its streams are quiet, and a shorter one not at all.
-Data from the service waits that long after the client's address has changed. A lease of 5 s keeps the 1 s heartbeat.
-
-Simulator, 16 seeds each, one idle stream. It has no endorsements. Times are the longest, at either end.
-
-| Network | Bytes in 25 s | The entry hangs: resumed, s | The home region hangs: reported, s |
+| Network and heartbeat | kB an hour | Packets a second | Wakeups a second |
 |---|---|---|---|
-| One region, RTT 700 ms | 2,892 | 2.9 | 4.4 |
-| Three regions | 942 | 3.0 | 2.9, and 3.9 with the site |
-| Eight regions | 942 | | 3.0 |
+| One region, 1 s | 1,040 | 3.4 | 6.4 |
+| One region, 2.5 s | 647 | 1.9 | 4.8 |
+| Three regions, 1 s | 1,267 | 3.8 | 7.0 |
+| Three regions, 25 s | 327 | 0.85 | 2.7 |
 
-Real processes and OpenSSH on an emulated hotel link, 100 s after 30 s without a key, one run each, before and after:
+In the simulator, which has no endorsements, three regions take 2,794 bytes in 25 s with the heartbeat of 2.5 s, and 942 with that of 25 s.
+Over 18 seeds each, a hung entry relay or region is reported and resumed within 3.2 s. A cut link or client and the loss of all relays
+are reported within 4.7 s, and with two relays left the client resets within 4.5 s.
 
-| Network | kB an hour | Packets a second | Wakeups a second |
-|---|---|---|---|
-| One region | 1,040, 647 | 3.4, 1.9 | 6.4, 4.8 |
-| Three regions | 1,267, 327 | 3.8, 0.85 | 7.0, 2.7 |
+### The heartbeat of 25 s
+
+The commit "Quiet the links of idle sessions, build ahead on long links, and probe silent links" has it. It reported the failure of any
+relay, or of one or two regions, within 4.2 s. A model tester then ran the failures that leave the connector no subflow to report over:
+
+| Failure | Result |
+|---|---|
+| Only the link to the entry relay is cut | Reported after 19 s |
+| All relays are cut off | Reported after 14 s |
+| All but two are | Reset after 4.3 to 17.4 s |
+| The client's address changes, and the service writes | The data waits 11 s, and up to 27 s |
+
+It needs a weaker promise for idle streams. One part of it stays: the connector tells an unused session about a lost standby. Without that,
+a standby whose entry relay hangs counts as working for up to 27 s, and a second failure in that time leaves no time to build.
 
 ## Building ahead
 
@@ -54,6 +62,8 @@ One of the three is the probe that precedes an `Open` on a session that has been
 
 ## Not reached
 
-- **80 kB an hour.** Three links at 25 s are 100 kB, and the endorsement that an open stream renews every 10 to 30 s is about as much again.
+- **80 kB an hour.** The heartbeat is 334 kB, each other link 33 kB, and the endorsement that an open stream renews every 10 to 30 s is most of the rest.
+- **2.2 round trips for a recently used site.** It is 3.1 after 5 s without an answer. Sending the `Open` at once and holding only its data
+  gave under 2.3 in the simulator, and is not in the product. An expired endorsement would still cost that round trip.
 - **7.2 round trips from the start.** It is 8.1: TCP, TLS, four hops, the open and the request.
 - **450 bytes a key.** Two cells of 256 bytes and their headers are 672.

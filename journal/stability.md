@@ -29,8 +29,8 @@ with 20 relays and 2,000 clients. Traces gave these loops:
 | **The lower median of a field in the relays' statuses** | Chosen. No minority can raise it, and a client has it with its first answer. A stale value corrects itself, since each move causes a query |
 
 The margin enters at two places, the time at which a subflow becomes suspect and the time at which a pong is late. Hedges,
-copies, moves, bypasses and dials all start from one of those. The silence timeout has no margin, so breaks are reported as
-soon as before.
+copies, moves, bypasses and dials all start from one of those. The silence timeout of a client's link has it too, up to
+the 3 s that it may take anyway, since at full size most silent links revived within 2 s. That change was not measured by itself.
 
 ## What each change gained
 

@@ -12,8 +12,8 @@ use crate::{
     wire::Lease,
 };
 
-/// In a network of one region, all of a quiet session's relays may fail together. Its link is then found silent within
-/// this time. The relay's own heartbeat takes 0.5 s longer.
+/// A quiet session's link is found silent within this time, which leaves none for a dial and a build. The relay's own
+/// heartbeat takes 0.5 s longer.
 const QUIET_DETECTION_TIME: Duration = Duration::from_millis(4200);
 /// A session is quiet after this long without use. By then an idle heartbeat has checked the links of its standbys.
 const QUIET_DELAY: Duration = Duration::from_secs(28);
@@ -22,7 +22,6 @@ impl Client {
     /// A link is watched while it carries the preferred subflow of a session with streams, or during an outage.
     pub(super) fn update_heartbeats(&mut self, now: Instant) {
         let mut intervals: BTreeMap<_, _> = self.network.links.iter().map(|(id, _)| (id, IDLE_HEARTBEAT)).collect();
-        let has_several_regions = self.network.has_several_regions();
         for (key, session) in self.engine.sessions.iter().filter(|(_, session)| !session.streams.is_empty()) {
             self.sessions[key].is_quiet = self.is_session_quiet(now, key);
             let state = &self.sessions[key];
@@ -34,8 +33,6 @@ impl Client {
             for id in links.chain(state.watch.subscribed_links.first().copied()) {
                 let interval = match self.network.links.get(id).filter(|_| state.is_quiet) {
                     None => ACTIVE_HEARTBEAT,
-                    // The connector reports any failure over the subflow that avoids it.
-                    Some(_) if has_several_regions => IDLE_HEARTBEAT,
                     Some(link) => link.find_heartbeat_interval(QUIET_DETECTION_TIME).max(ACTIVE_HEARTBEAT),
                 };
                 intervals.entry(id).and_modify(|lowest| *lowest = interval.min(*lowest));

@@ -452,7 +452,7 @@ fn assert_idle_report(
         let byte_count = byte_counts[byte_counts.len() / 2];
         println!("{layout:?}: {byte_count} bytes in 25 s, reported and resumed within {max_delays:.2?}");
         // Heartbeats at 1 s would take 5,500 bytes.
-        assert!(byte_count < if layout.region_count > 1 { 2500 } else { 4500 }, "{layout:?}: {byte_counts:?}");
+        assert!(byte_count < 4500, "{layout:?}: {byte_counts:?}");
     }
     Ok(())
 }
@@ -492,8 +492,47 @@ fn a_quiet_stream_is_reported_when_its_region_hangs_after_the_entry_of_its_last_
 }
 
 #[test]
-fn an_idle_stream_in_one_region_is_reported_when_its_client_is_cut_off() -> TestResult {
-    assert_idle_report(&[Layout { access_rtt_ms: 80, ..SHIP }, SHIP], |trial, _| {
+fn a_quiet_stream_is_reported_when_its_client_is_cut_off() -> TestResult {
+    assert_idle_report(&[SHIP, THREE_REGIONS], |trial, _| {
         trial.simulation.inject_fault(Fault::Cut(trial.client, Direction::Both)).map(|()| false)
     })
+}
+
+#[test]
+fn a_quiet_stream_is_reported_when_only_its_entry_link_is_cut() -> TestResult {
+    assert_idle_report(&[THREE_REGIONS], |trial, entry| {
+        trial.simulation.inject_fault(Fault::CutPair(trial.client, entry))?;
+        trial.simulation.inject_fault(Fault::CutPair(entry, trial.client)).map(|()| true)
+    })
+}
+
+#[test]
+fn a_quiet_stream_is_reported_when_all_relays_are_cut_off() -> TestResult {
+    assert_idle_report(&[THREE_REGIONS], |trial, _| {
+        trial.fail_relays(&trial.regions.concat(), |relay| Fault::Cut(relay, Direction::Both)).map(|()| false)
+    })
+}
+
+/// The two relays that remain are entry relays of the client in some seeds, and must be dialed in the others.
+#[test]
+fn a_quiet_stream_is_reset_within_5_seconds_when_two_relays_remain() -> TestResult {
+    let layout = Layout { region_size: 3, access_rtt_ms: 80, ..THREE_REGIONS };
+    let mut delays = Vec::new();
+    for seed in get_seeds(6) {
+        let (topology, regions) = layout.create_topology(1);
+        let (mut simulation, client) = start_simulation(topology, seed)?;
+        (simulation.expectation, simulation.steps_per_conservation_check) = (Expectation::Safety, 10_000);
+        let handle = simulation.add_stream(StreamPlan::keystrokes(client, 0, seconds(3600), 2));
+        simulation.run_for(seconds(40) + millis(seed * 379 % 2500))?;
+        let mut relays = regions.concat();
+        relays.rotate_left(seed as usize % 9);
+        relays[2..].iter().try_for_each(|&relay| simulation.inject_fault(Fault::Cut(relay, Direction::Both)))?;
+        let failed_at = simulation.now();
+        simulation.run_for(seconds(10))?;
+        let end = simulation.get_stream(handle).client.as_ref().unwrap();
+        delays.push(end.closed_at.map_or(MAX_DELAY, |time| time - failed_at));
+    }
+    println!("{delays:.2?}");
+    assert!(delays.iter().all(|&delay| delay <= seconds(5)), "{delays:.2?}");
+    Ok(())
 }
