@@ -169,6 +169,7 @@ impl Client {
             self.remove_circuit(now, circuit, Reason::Finished);
             return;
         }
+        let has_other_session = self.routes[&self.sessions[key].route].iter().any(|&it| self.sessions[it].is_accepting);
         let session = &mut self.sessions[key];
         let is_first = session.token.is_none();
         self.is_record_changed |= is_first;
@@ -178,7 +179,7 @@ impl Client {
             return self.abandon_session(now, key, Reason::StreamUnknown);
         }
         // The circuit that ends a predecessor's sessions also leads to a site that was used recently.
-        if session.predecessor.is_some() {
+        if session.predecessor.is_some() && !has_other_session {
             (session.is_accepting, session.is_prebuilt) = (true, true);
         }
         (session.predecessor, self.engine.sessions[key].lease) = (None, lease.limit_to(self.config.roaming_timeout));

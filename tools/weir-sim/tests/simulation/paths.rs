@@ -117,3 +117,22 @@ fn only_a_client_on_a_long_link_builds_ahead_and_only_to_four_sites() -> TestRes
     }
     Ok(())
 }
+
+#[test]
+fn a_restarted_client_has_one_session_to_the_site_that_it_was_using() -> TestResult {
+    for open_delay in [Duration::ZERO, seconds(3)] {
+        let (mut simulation, client) = start_simulation(create_topology(6), 1)?;
+        simulation.expectation = weir_sim::Expectation::Safety;
+        simulation.add_stream(StreamPlan::keystrokes(client, 0, seconds(1), 100));
+        simulation.run_for(seconds(3))?;
+        [Fault::Crash, Fault::Recover].into_iter().try_for_each(|fault| simulation.inject_fault(fault(client)))?;
+        simulation
+            .add_stream(StreamPlan { start_delay: open_delay, ..StreamPlan::keystrokes(client, 0, seconds(1), 100) });
+        for _ in 0..2 {
+            simulation.run_for(seconds(2))?;
+            let sessions = simulation.get_client(client).unwrap().create_snapshot(simulation.now()).sessions;
+            assert!(sessions.len() == 1 && sessions[0].active_path.is_some(), "{open_delay:?}: {sessions:?}");
+        }
+    }
+    Ok(())
+}
