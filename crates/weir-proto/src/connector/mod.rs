@@ -267,7 +267,7 @@ impl Connector {
         self.update_observations(now);
         self.expire_unjoined_circuits(now);
         self.shared.services.lock().admission.run_tick(now);
-        self.sweeps.run_tick(now);
+        self.sweeps.run_tick(now, &self.shared);
     }
 }
 

@@ -214,6 +214,7 @@ impl ConnectorSession {
         // The handshake and this cell have crossed the path in both directions.
         self.engine.end_outage(now, self.key);
         self.evict_subflow(now, key);
+        self.schedule_expiry();
         // Signals may have waited for a subflow, and the first cell need not be a `Progress`.
         self.engine.schedule_session(now, self.key);
         Ok(())

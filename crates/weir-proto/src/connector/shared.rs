@@ -77,6 +77,8 @@ pub struct ConnectorShared {
     /// `Some` once the drain has no stream left: the indexes of the workers whose clients have all replied.
     pub(super) drained_workers: Mutex<Option<BTreeSet<u8>>>,
     unix_time: AtomicU64,
+    /// No circuit needs an expiry sweep before this Unix time.
+    pub(super) earliest_expiry: AtomicU64,
     /// By worker.
     pub(super) cpu_percents: Box<[AtomicU8]>,
 }
@@ -150,6 +152,7 @@ impl ConnectorShared {
             is_draining: AtomicBool::new(false),
             drained_workers: Mutex::default(),
             unix_time: AtomicU64::new(now.as_micros() / 1_000_000),
+            earliest_expiry: AtomicU64::new(u64::MAX),
             cpu_percents: (0..config.worker_count).map(|_| AtomicU8::new(0)).collect(),
             config,
         })

@@ -1,6 +1,6 @@
 //! Applies a change to every session, a few sessions in each round, so that no keystroke waits for all of them.
 
-use std::{ops::Bound, time::Duration};
+use std::{ops::Bound, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use super::{Connector, ConnectorSession, ConnectorShared, SessionHandle};
 use crate::Instant;
@@ -45,10 +45,14 @@ impl Sweeps {
         *pass = Some(Pass { cursor, wrap_limit: cursor, limit: u64::MAX });
     }
 
-    pub fn run_tick(&mut self, now: Instant) {
+    pub fn run_tick(&mut self, now: Instant, shared: &ConnectorShared) {
         self.expiry_round_count = EXPIRY_ROUNDS_PER_TICK;
-        if now >= self.next_expiry_at {
+        if now >= self.next_expiry_at
+            && (shared.get_unix_time() >= shared.earliest_expiry.load(Relaxed) || shared.is_directory_expired())
+        {
             self.next_expiry_at = now + EXPIRY_INTERVAL;
+            // The pass visits every session after this, and each lowers it again.
+            shared.earliest_expiry.store(u64::MAX, Relaxed);
             self.start_sweep(Sweep::Expiry);
         }
     }
@@ -71,7 +75,21 @@ impl Sweeps {
     }
 }
 
+impl ConnectorSession {
+    /// Has an expiry sweep start when one of the circuits needs it, and returns that Unix time.
+    pub(super) fn schedule_expiry(&self) -> u64 {
+        let times = self.circuits.iter().map(|circuit| circuit.signed_credential.credential.expires_at);
+        let time = times.chain(self.find_replacement().map(|_| 0)).min().unwrap_or(u64::MAX);
+        self.shared.earliest_expiry.fetch_min(time, Relaxed);
+        time
+    }
+}
+
 impl ConnectorShared {
+    fn is_directory_expired(&self) -> bool {
+        self.get_directory().is_some_and(|directory| self.get_unix_time() >= directory.head().expires_at)
+    }
+
     /// Returns up to `count` sessions whose numbers follow `cursor` and are at most `limit`, and the next cursor if more
     /// may follow.
     pub(super) fn list_session_batch(
@@ -92,11 +110,9 @@ impl Connector {
     /// Visits the next batch of the most urgent sweep.
     pub(super) fn continue_sweeps(&mut self, now: Instant) {
         let Some(sweep) = self.sweeps.find_due_sweep() else { return };
-        let unix_time = self.shared.get_unix_time();
-        let is_directory_expired = self.shared.get_directory().is_some_and(|it| unix_time >= it.head().expires_at);
+        let (unix_time, is_directory_expired) = (self.shared.get_unix_time(), self.shared.is_directory_expired());
         let needs_expiry = |session: &ConnectorSession| {
-            let mut expiry_times = session.circuits.iter().map(|it| it.signed_credential.credential.expires_at);
-            expiry_times.any(|time| is_directory_expired || unix_time >= time) || session.find_replacement().is_some()
+            unix_time >= session.schedule_expiry() || (is_directory_expired && !session.circuits.is_empty())
         };
         for handle in self.sweeps.take_batch(sweep, &self.shared) {
             match sweep {

@@ -114,3 +114,31 @@ fn a_revocation_resets_open_streams_at_both_ends() -> TestResult {
     assert!(simulation.get_stream(new_stream).ends().map(|end| end.outcome).eq([Some(Outcome::Refused(reason))]));
     simulation.run_until_idle(seconds(1))
 }
+
+/// The link has a valid credential, so the entry relay ends nothing.
+#[test]
+fn a_connector_ends_each_circuit_within_5_seconds_of_its_credentials_expiry() -> TestResult {
+    let (mut simulation, host) = start_simulation(create_topology(3), 1)?;
+    let mut peer = RawClient::connect_as_host(&mut simulation, host);
+    let get_unix_time = |simulation: &Simulation| simulation.now().as_micros() / 1_000_000;
+    let circuits = [20, 4].map(|lifetime| {
+        let expires_at = get_unix_time(&simulation) + lifetime;
+        let credential = Credential { expires_at, ..peer.identity.credential().clone() };
+        peer.identity.signed_credential = simulation.enrollment().authority.sign_credential(credential);
+        let circuit = peer.build_full_circuit(&mut simulation).unwrap();
+        assert!(peer.ping_hop(&mut simulation, circuit, 3));
+        (circuit, expires_at)
+    });
+    while get_unix_time(&simulation) <= circuits[0].1 + 5 {
+        peer.await_replies(&mut simulation);
+        for (circuit, expires_at) in circuits {
+            let (unix_time, reason) = (get_unix_time(&simulation), peer.get_destroy_reason(circuit));
+            assert!(unix_time >= expires_at || reason.is_none(), "{reason:?}");
+            assert!(
+                unix_time <= expires_at + 5 || reason == Some(Reason::Refused(AdmissionError::Expired)),
+                "{reason:?}"
+            );
+        }
+    }
+    Ok(())
+}
