@@ -19,6 +19,11 @@ A connector's restart reset every stream that outlasted its drain: 8,104 of 8,10
 
 **The standby.** The successor attaches to its predecessor's relays before anything stops. A relay gives new circuits to a connector's newest link, so those wait in the standby's handshake queue, and fall back to the old link if it dies. No relay ever loses the connector, so the reset rule needs no exception and the client has no code for upgrades. The announcement is a close reason, which keeps clients from blaming the last relay.
 
+**The announcement** was at first only the old process's `Close`. On a saturated network at full size, 35% of the clients instead learned of a
+failed link, up to 6 s later, and the keystroke p99 was 16 s. A `Close` follows the data that its socket holds, and is discarded with that
+if the process exits with unread input. The successor's links are empty, so it now tells each relay too, which closes the earlier links.
+With every `Close` lost in the simulator, the longest keystroke fell from 456 ms to under 8 times the median of 18 ms.
+
 **Exactly once.** Capturing changes nothing, and the successor does no I/O on a socket before it has `Commit`. The predecessor holds all its workers' locks from before the capture, and after writing `Commit` never runs one again. A failed write cannot have delivered the frame, so it may continue. Nothing is on disk that a later process could read again. Each socket has a linger time of zero, so whichever process closes it last resets it.
 
 **A revocation.** The successor does not take over with an older directory than the predecessor's, and enforces its own if that is newer.

@@ -66,6 +66,7 @@ struct RelayState {
     outdated_version: Option<u64>,
 }
 
+#[derive(Default)]
 struct LinkState {
     /// The connector's worker that owns the link.
     worker_index: u8,
@@ -75,6 +76,8 @@ struct LinkState {
     is_welcomed: bool,
     has_circuits: bool,
     must_close: bool,
+    /// This process has taken over, and has not said so on this link.
+    must_announce_takeover: bool,
 }
 
 impl LinkState {
@@ -134,6 +137,13 @@ impl Attachments {
             .values_mut()
             .filter(|relay| relay.needs_renewal)
             .for_each(|relay| relay.backoff = Backoff::default());
+    }
+
+    /// The predecessor's `Close` can wait behind its queued data, or be discarded with that when it exits. So each relay
+    /// is also told on this process's links, which are still empty.
+    pub fn announce_takeover(&mut self) {
+        let links = self.relays.values_mut().flat_map(|relay| relay.links.iter_mut().flatten());
+        links.for_each(|link| link.must_announce_takeover = true);
     }
 
     /// Returns what the relays have said that concerns every session.
@@ -200,8 +210,7 @@ impl Attachments {
         {
             let count_all = |worker_index| self.relays.values().map(|it| it.count_links(worker_index)).sum::<usize>();
             let worker_index = (0..worker_count).min_by_key(|&it| (relay.count_links(it), count_all(it))).unwrap_or(0);
-            let (id, is_welcomed, has_circuits, must_close) = Default::default();
-            let link = LinkState { worker_index, id, created_at: now, is_welcomed, has_circuits, must_close };
+            let link = LinkState { worker_index, created_at: now, ..LinkState::default() };
             self.relays.get_mut(name).expect("it was found above").links[index] = Some(link);
             has_assigned = true;
         }
@@ -276,9 +285,20 @@ impl Connector {
                     Some(id) => link.has_circuits = self.links.get(id).is_some_and(|it| it.circuit_count() > 0),
                     None => *slot = None,
                 }
+                slot.iter_mut().filter(|link| link.must_announce_takeover).for_each(|link| self.send_takeover(link));
             }
         }
         self.publish_status(now, attachments);
+    }
+
+    fn send_takeover(&mut self, state: &mut LinkState) {
+        let is_ready =
+            |&id: &LinkId| self.links.get(id).is_some_and(|link| link.is_welcomed() && !link.is_sending_gossip());
+        if let Some(id) = state.id.filter(is_ready) {
+            let directory_version = self.shared.get_directory_version();
+            self.links.send_gossip(id, &Gossip { directory_version, has_taken_over: true, ..Gossip::default() });
+            state.must_announce_takeover = false;
+        }
     }
 
     fn dial_link(&mut self, now: Instant, name: &Name, relay_worker_index: u8) -> Option<LinkId> {

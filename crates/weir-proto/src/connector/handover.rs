@@ -112,6 +112,7 @@ impl Connector {
             self.shared.mark_synchronized();
         }
         self.shared.is_standby.store(false, Relaxed);
+        self.shared.attachments.lock().announce_takeover();
         self.shared.wake_workers();
     }
 

@@ -124,6 +124,9 @@ impl Relay {
             None | Some(Ok(()) | Err(DirectoryError::NotNewer { .. })) => {}
             Some(Err(error)) => tracing::warn!(event = "directory_refused", peer = %peer_name, %error),
         }
+        if gossip.has_taken_over {
+            self.close_predecessor_links(id);
+        }
         if role == Role::Relay {
             let chain = &self.shared.identity.chain;
             self.shared.with_synchronization(|it, directory| it.record_gossip(&gossip, directory, chain));

@@ -232,6 +232,16 @@ impl Relay {
         make_room_for_link(&mut self.links, &ids, limit.max(MIN_LINKS_PER_NEIGHBOR));
     }
 
+    /// A connector has handed its sessions to the process that has link `id`. The clients of its earlier links must build
+    /// again. A later link belongs to the next successor.
+    pub(super) fn close_predecessor_links(&mut self, id: LinkId) {
+        let Some(current) = self.links.get(id).filter(|link| link.peer().role == Role::Connector) else { return };
+        let is_earlier =
+            |link: &Link<_>| link.peer().name == current.peer().name && link.created_at() < current.created_at();
+        let ids = self.infrastructure_links.iter().copied().filter(|&id| self.links.get(id).is_some_and(is_earlier));
+        ids.collect::<Vec<_>>().into_iter().for_each(|id| self.links.close(id, CloseReason::Restarting));
+    }
+
     pub(super) fn count_client_circuits(&self, name: &Name) -> usize {
         let ids = self.client_links.get(name).into_iter().flat_map(|links| &links.ids);
         ids.filter_map(|&id| self.links.get(id)).map(Link::circuit_count).sum()

@@ -237,6 +237,8 @@ pub struct Gossip {
     pub relay_shortage: Option<RelayShortage>,
     /// To a client: a site to which it has subscribed has changed. This is no answer, and no other field is set.
     pub is_notification: bool,
+    /// From a connector: it has replaced the process that has its earlier links.
+    pub has_taken_over: bool,
 }
 
 /// The sender has seen the number of working relays fall below that of a path.

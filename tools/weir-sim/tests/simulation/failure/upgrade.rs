@@ -73,22 +73,32 @@ fn every_stream_completes_through_two_upgrades_with_and_without_a_replica() -> T
     Ok(())
 }
 
+/// The predecessor's `Close` may never arrive, since it follows the data that its sockets hold.
 #[test]
 fn keystrokes_pause_for_one_build_and_each_end_reports_one_break() -> TestResult {
-    let (mut simulation, client) = start_simulation(create_topology(6), 1)?;
-    let (handle, connector) =
-        (simulation.add_stream(StreamPlan::keystrokes(client, 0, millis(20), 400)), get_connector(&simulation));
-    simulation.run_for(seconds(4))?;
-    simulation.reset_latencies(handle);
-    upgrade_connector(&mut simulation, connector)?;
-    simulation.run_until_idle(seconds(30))?;
-    let stream = simulation.get_stream(handle);
-    let (median, longest) = (stream.latency_micros.value_at_quantile(0.5), stream.latency_micros.max());
-    assert!(longest < 8 * median, "a keystroke took {longest} us, and the median {median} us");
-    for end in stream.client.iter().chain(&stream.service) {
-        let causes =
-            end.select_reports(ReportKind::Interrupted).map(|(_, report)| report.cause.clone().unwrap().reason);
-        assert_eq!(Vec::from_iter(causes), [Reason::ConnectorRestarting]);
+    for (is_close_lost, worker_count) in [(false, 1), (true, 1), (true, 3)] {
+        let mut topology = create_topology(6);
+        (topology.relay_config.worker_count, topology.connector_config.worker_count) = (worker_count, worker_count);
+        let (mut simulation, client) = start_simulation(topology, 1)?;
+        let (handle, connector) =
+            (simulation.add_stream(StreamPlan::keystrokes(client, 0, millis(20), 400)), get_connector(&simulation));
+        simulation.run_for(seconds(4))?;
+        simulation.reset_latencies(handle);
+        let relays = simulation.topology().select_hosts(Role::Relay).into_iter().filter(|_| is_close_lost);
+        let connections: Vec<_> = relays.flat_map(|relay| simulation.find_connections(connector, relay)).collect();
+        simulation.inject_fault(Fault::StartSuccessor(connector))?;
+        simulation.run_for(ATTACH_TIME)?;
+        connections.into_iter().for_each(|(socket, _)| simulation.black_hole_connection(socket));
+        simulation.inject_fault(Fault::HandOver(connector))?;
+        simulation.run_until_idle(seconds(30))?;
+        let stream = simulation.get_stream(handle);
+        let (median, longest) = (stream.latency_micros.value_at_quantile(0.5), stream.latency_micros.max());
+        assert!(longest < 8 * median, "a keystroke took {longest} us, and the median {median} us");
+        for end in stream.client.iter().chain(&stream.service) {
+            let causes =
+                end.select_reports(ReportKind::Interrupted).map(|(_, report)| report.cause.clone().unwrap().reason);
+            assert_eq!(Vec::from_iter(causes), [Reason::ConnectorRestarting]);
+        }
     }
     Ok(())
 }
