@@ -82,3 +82,13 @@ A download and an upload of 4.5 GB each, with every relay cut off for 10 minutes
 - A killed client keeps its service connections for the lease. failover-32, -52, -53, -90 and -107 became specified behavior.
 - A stream of small writes that was parked beside downloads stays behind ([failover-132](bugs/failover-132.md)).
 - The code is not smaller. Without tests, the client's went from 5,263 to 5,217 lines, and that of the connector, the engine and the relay grew by 433. Quotas, predecessors, leases for each service and the witness are new.
+
+## The rule and what is observed
+
+Three cases looked like exceptions to the rule: a lone relay that reports nothing, a partition between relays, and an endpoint that is cut off with two relays.
+Each follows from the table, whose rows are observations. The manual now lists them with their rows, and `failure::leases` asserts each.
+
+Counting a client's heartbeats as proof that a lone relay was not cut off would reset sooner when all other relays hang. It was not built. One relay that loses
+its backbone would then report a shortage too, and a client on a long path with no other entry could be reset before its dial refutes that.
+
+A connector's sweep for expired credentials visited every session each 5 s, the parked ones too. It now starts only when a circuit's credential has expired.

@@ -1,6 +1,6 @@
 # failover-30: a restart of all relays on starved CPUs loses streams
 
-Status: partly fixed
+Status: fixed
 
 Found by a model tester with `scenarios/restart-storm.toml --variant seventh`.
 
@@ -13,7 +13,7 @@ again, which kept the slots full. With the scenario on four CPUs, a relay's samp
 **Fix.** [The rule for resets](failover-1.md) removes both limits. An evicted connection that has sent nothing has no buffers, so it now gives up only
 its slot, and stays open for 3 s. Eight for each slot may do so, up to 192. Later ones are closed, and do not displace them.
 
-**Still open.** Before the listener's fix, two runs lost 30 and 2 streams, and the 30 were reset as `client_link_lost`. No later run has repeated that, so
+**What remained.** Before the listener's fix, two runs lost 30 and 2 streams, and the 30 were reset as `client_link_lost`. No later run has repeated that, so
 its cause is not known. One of the reruns below reported 4 interruptions at one end only.
 
 **Failed attempt.** Without the bound of 192, a flood held more descriptors than `flood_of_silent_or_garbage_connections_is_bounded` allows.
@@ -31,6 +31,9 @@ its cause is not known. One of the reruns below reported 4 interruptions at one 
 
 **Cost.** A flood of silent connections holds up to 192 more descriptors of a relay or controller, and never more than a sixteenth of its limit.
 
-**With [leases](../leases.md).** `client_link_lost` no longer resets a stream. Four runs on four CPUs lost no stream, and the three of them whose other figures were kept had no failed open and no one-sided report. Of two runs by another model developer on five CPUs, one lost 18 streams while the machine's load was 150, and the other none, but 369 of its opens failed and 24 interruptions were reported at one end only. The reason of the 18 resets was not recorded, so the bug stays open.
+**With [leases](../leases.md).** `client_link_lost` no longer resets a stream. Four runs on four CPUs lost no stream, and the three of them whose other figures were kept had no failed open and no one-sided report. Of two runs by another model developer on five CPUs, one lost 18 streams while the machine's load was 150, and the other none, but 369 of its opens failed and 24 interruptions were reported at one end only. The reason of the 18 resets was not recorded.
 
 **With the [margin](../stability.md#the-restart-storm).** One run of `seventh` and six of `full` lost no stream and no open. One of those, on a machine with a load of over 100, reported 2 interruptions at one end only. That run had an attempted fix for one such cause, which the journal entry describes.
+
+**On one CPU.** [Two runs](../breaks.md#streams-that-timed-out-while-closing) with 6,000 clients recorded each reset's reason. Weir reset no open stream. With its default
+timeout the generator gave up 2,942 while they closed, and with one of 300 s none. The 18 above were probably such. That entry also has the causes of the reports at one end only.

@@ -35,3 +35,6 @@ The three seeds above are in `seeds`, and failed without their fixes. `seeds::sc
 **Cost.** A reset behind a degraded relay comes up to 2 s later. A silent link costs one ping on each of the worker's links to relays and connectors.
 
 **With [leases](../leases.md).** Only the relays' own report that fewer than three work resets a stream early, and a relay that answers a new dial ends that report. All ten seeds above and the 30 of the large-packet test lose no stream, and the rules for three relays are deleted. A relay that is so degraded that no other can link to it for 4 s counts as failed.
+
+**A fault of the simulator.** After a change of timing, seed 530073606 reset its streams although a relay had only been limited to 64 kbit/s for 2 s. A merged packet
+that was in flight blocked its port for 5.5 s, so it was silent to all. A port now drops such a packet if its queue has no room for it.
