@@ -174,7 +174,8 @@ impl Attachments {
             selected.extend(predecessor.relays.iter().filter(|name| self.relays.contains_key(*name)).cloned());
         }
         // While too few relays are attached, streams cannot wait for the dials of failed ones to turn out slow.
-        if self.relays.values().filter(|relay| relay.is_attached()).count() < PATH_RELAY_COUNT {
+        // Beyond `relay_count`, a replacement would be closed as surplus as soon as it is attached, and be dialed again.
+        if self.relays.values().filter(|relay| relay.is_attached()).count() < PATH_RELAY_COUNT.min(relay_count) {
             let mut replacements = self.select_relays(now, &directory, relay_count, false, rng);
             replacements.retain(|name| !selected.contains(name));
             selected.extend(replacements);

@@ -197,6 +197,14 @@ fn random_scenarios_with_upgrades_keep_every_promise() {
     assert!(summary.resumed_count > 60, "{summary:?}");
 }
 
+/// The predecessor's relays and the successor's own choice differ, and together exceed `relay_count`.
+#[test]
+fn a_standby_with_a_relay_count_of_2_keeps_its_links() -> TestResult {
+    [1000930002781, 1000930104227, 1000930104675, 1000930202099]
+        .into_iter()
+        .try_for_each(|seed| weir_sim::run_seed(seed).map(drop))
+}
+
 /// A release must read what each earlier one writes, so the sample never changes.
 #[test]
 fn the_sample_of_format_1_decodes() {
