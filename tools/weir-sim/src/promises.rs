@@ -245,7 +245,10 @@ impl Simulation {
         if self.expectation == Expectation::Safety || !has_lasted {
             return Ok(());
         }
-        let has_reported = |end: &StreamEnd| end.reports.iter().any(|(time, _)| *time >= disturbance.started_at);
+        // An end that an earlier fault has interrupted has nothing to add, and its deadline is checked below.
+        let has_reported = |end: &StreamEnd| {
+            end.get_interruption_time().is_some() || end.reports.iter().any(|(time, _)| *time >= disturbance.started_at)
+        };
         // A session that was moving anyway has no break to report.
         let has_moved = !stream.client.as_ref().is_some_and(has_reported)
             && self.get_path(handle).is_some_and(|path| !path.contains(&disturbance.host));
