@@ -50,7 +50,13 @@ All runs have 10,100 streams, 100 of them with keystrokes, six relays and one co
 | 2,000, with a CPU of their own | Not run | 2.57, 1.45 s |
 | 2,000, sharing all three | 2.56 s | 3.21 s; 2.28 s if the delay counts from the dated failure |
 
-The spread first looked like a loss, in the last row. There one thread does the handshakes of all 2,000 clients, and it was itself up to 2.6 s late with its keystrokes, so the runs cannot tell the designs apart. The target of 2 s is unproven at that size. The cost of the spread is that what a service pushes to an idle stream waits up to 2.25 s longer.
+The spread first looked like a loss, in the last row. There one thread does the handshakes of all 2,000 clients, and it was itself up to 2.6 s late with its keystrokes, so the runs cannot tell the designs apart. The cost of the spread is that what a service pushes to an idle stream waits up to 2.25 s longer.
+
+With 2,000 clients on an idle machine of 32 cores, the p99 was 0.47, 0.63 and 0.79 s, in alternate runs with the build before the successor's announcement, which had 0.46, 0.51 and 0.80 s.
+On three shared vCPUs that earlier build had 0.91 and 2.43 s. All three were full for 4 s, since each session builds two circuits at about 2.5 ms of CPU each, of which the connector has a sixth.
+
+Not built: the last relay could keep a circuit's first three hops, so that the client extends it again. That saves three handshakes and round trips of four, but cells of the old fourth
+layer are still in flight on each lane, and would need a boundary.
 
 ## Failures
 

@@ -90,9 +90,10 @@ shows how much the CPUs added to the stalls.
 | The first dial is canceled; three entry relays | 1,000 | 0.4 | 0 | 1 | 1.20, 1.01 | 1.07 | 4.60 |
 | A bulk connection only after 256 KiB (not in the product: one noisy run) | 1,000 | 6.2 | 53 | 1 | 2.10, 1.00 | 1.10 | 4.24 |
 
-None of those lost a stream or had a violation. The last had the `Break` at parking, which is described below.
+None of those lost a stream or had a violation. The last had the [`Break` at parking](breaks.md).
 The descriptors include about 0.1 per client of the process's own, and still miss 4. The only run of `long` met a machine with a
 load of over 200, and its generator was 84 s late: 22 streams timed out while closing, and 31 breaks were reported at one end only.
+[Both were traced later](breaks.md).
 
 ## The restart storm
 
@@ -131,9 +132,6 @@ regions race as before, so a proxy's restart beside a hung region costs nothing.
 
 - A stall of over about 2.3 s is a failure, which must be reported within 5 s, and its circuits are built again. So `long` stays
   above 1.5 circuits per use.
-- **A break at one end only.** A subflow of an idle session stays marked as reported, so its real loss starts an outage without a
-  report, and an end whose outage lasts until parking then reports alone. Sending a `Break` at parking was tried. With it, seed 188 of
-  the random scenarios left a session at the connector beyond its lease. That was not traced, so the change is not in.
 - Among stalls, a relay with 300 ms more is left after about 7.5 s, and 5% loss is below the jitter unless transfers show it.
 - If only one region's hosts stall, its relays are degraded and paths detour, as before: a p90 of 3.26 and 1.5 circuits per use.
 - When stalls begin, a relay can be degraded for a few seconds, until the others have published their jitter.
