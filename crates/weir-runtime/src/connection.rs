@@ -5,7 +5,7 @@ use std::{io, pin::Pin, task::Poll};
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use weir_proto::{
-    link::{Connection, Dial, LinkId},
+    link::{Connection, Dial, KernelState, LinkId},
     wire::MIN_RECORD_CAPACITY,
 };
 use weir_transport::{
@@ -272,6 +272,12 @@ impl ConnectionIo {
         let counts = platform::get_segment_counts(&self.socket).unwrap_or(self.segment_counts);
         let earlier = std::mem::replace(&mut self.segment_counts, counts);
         (counts.sent.wrapping_sub(earlier.sent), counts.lost.wrapping_sub(earlier.lost) as i32)
+    }
+
+    pub fn get_kernel_state(&self) -> Option<KernelState> {
+        let platform::SendState { window_bytes, rtt, is_in_slow_start, lost_count } =
+            platform::get_send_state(&self.socket).ok()?;
+        Some(KernelState { window_bytes, rtt, is_in_slow_start, lost_count })
     }
 
     /// Returns the kernel memory of the bytes that are unsent or unacknowledged. Only Linux reports it.

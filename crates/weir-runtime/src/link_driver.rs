@@ -207,14 +207,12 @@ impl LinkDriver {
     }
 
     /// Reports the kernel's retransmissions to a batch of links, and returns whether more are due. Links to clients are
-    /// many, and get them only while they have a cap on their rate.
+    /// many, and get them only while they are sampled.
     pub fn measure_losses(&mut self, node: &mut impl Node) -> bool {
         let list_links = || self.links.iter().filter(|(_, slots)| slots.len() > 1).map(|(&id, _)| id).collect();
         for link in self.loss_sweep.take_batch(list_links) {
             let Some(slots) = self.links.get_mut(&link) else { continue };
-            if classify_connection(node, (link, Connection::Interactive)) != TrafficClass::Client
-                || node.links().needs_segment_counts(link)
-            {
+            if classify_connection(node, (link, Connection::Interactive)) != TrafficClass::Client {
                 let (sent_count, lost_count) = take_segment_counts(slots.iter_mut().flatten());
                 node.links().record_segments(link, sent_count, lost_count);
             }
@@ -534,6 +532,9 @@ impl LinkDriver {
         while let Some(action) = node.links().poll_action() {
             match action {
                 Action::Transmit(link) => {
+                    let now = self.round_started_at;
+                    let get_state = |connection| self.get_io((link, connection))?.get_kernel_state();
+                    node.links().update_kernel_states(now, link, get_state);
                     let token = (link, Connection::Interactive);
                     match (node.links().get(link).map(Link::get_output_urgency), classify_connection(node, token)) {
                         (Some(OutputUrgency::Bulk), TrafficClass::Client) => self.queue_write(node, token),

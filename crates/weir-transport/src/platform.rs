@@ -147,6 +147,22 @@ pub fn get_segment_counts(socket: &Socket) -> io::Result<SegmentCounts> {
     system::get_segment_counts(&SockRef::from(socket.tcp_stream()))
 }
 
+/// What limits the bytes that a connection may have in flight.
+#[derive(Debug, Clone, Copy)]
+pub struct SendState {
+    /// The least of the congestion window, the peer's receive window, and what the kernel's pacing allows in `rtt`.
+    pub window_bytes: u64,
+    pub rtt: std::time::Duration,
+    pub is_in_slow_start: bool,
+    /// The segments that have been retransmitted or wait for that. It wraps.
+    pub lost_count: u32,
+}
+
+/// Only Linux has this query.
+pub fn get_send_state(socket: &Socket) -> io::Result<SendState> {
+    system::get_send_state(&SockRef::from(socket.tcp_stream()))
+}
+
 /// Returns the kernel's RTT estimate, which leaves out the time that this process has waited for a CPU. Only Linux has
 /// this query.
 pub fn get_kernel_rtt(socket: SockRef<'_>) -> io::Result<std::time::Duration> {
@@ -274,6 +290,20 @@ mod system {
         })
     }
 
+    pub fn get_send_state(socket: &SockRef<'_>) -> io::Result<SendState> {
+        let info = get_tcp_info(socket)?;
+        let congestion_window = u64::from(info.tcpi_snd_cwnd) * u64::from(info.tcpi_snd_mss);
+        let pacing_window = info.tcpi_pacing_rate.saturating_mul(info.tcpi_rtt.into()) / 1_000_000;
+        // Linux reports it from version 5.4 on.
+        let receive_window = if info.tcpi_snd_wnd == 0 { u64::MAX } else { info.tcpi_snd_wnd.into() };
+        Ok(SendState {
+            window_bytes: congestion_window.min(pacing_window).min(receive_window),
+            rtt: std::time::Duration::from_micros(info.tcpi_rtt.into()),
+            is_in_slow_start: info.tcpi_snd_cwnd < info.tcpi_snd_ssthresh,
+            lost_count: info.tcpi_total_retrans.wrapping_add(info.tcpi_lost.saturating_sub(info.tcpi_retrans)),
+        })
+    }
+
     fn query_queue(socket: &SockRef<'_>, request: libc::Ioctl) -> io::Result<usize> {
         let mut bytes: libc::c_int = 0;
         // SAFETY: the request writes one `int` through the pointer.
@@ -306,6 +336,10 @@ mod system {
     }
 
     pub fn get_segment_counts(_: &SockRef<'_>) -> io::Result<SegmentCounts> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    pub fn get_send_state(_: &SockRef<'_>) -> io::Result<SendState> {
         Err(io::ErrorKind::Unsupported.into())
     }
 

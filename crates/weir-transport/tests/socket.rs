@@ -148,6 +148,8 @@ async fn kernel_options_and_counters_follow_the_socket() {
     let unacknowledged = platform::get_unacknowledged_bytes(socket.tcp_stream()).unwrap();
     platform::prefer_congestion_control(&socket, "unknown");
     assert!(socket2::SockRef::from(socket.tcp_stream()).tcp_congestion().unwrap().starts_with(b"reno"));
+    let state = platform::get_send_state(&socket).unwrap();
+    assert!(state.window_bytes > 0 && !state.rtt.is_zero(), "{state:?}");
     let memory = platform::get_socket_memory(&socket).unwrap();
     assert!((1..written).contains(&unacknowledged) && memory.send_bytes >= unacknowledged, "{memory:?}");
     assert_eq!((memory.send_limit, memory.receive_limit, memory.receive_bytes), (100_000, 80_000, 0));

@@ -120,6 +120,7 @@ impl Simulation {
         match action {
             Action::Dial(link, connection, dial) => self.start_dial(worker, link, connection, &dial)?,
             Action::Transmit(link) => {
+                self.update_kernel_states(worker, link);
                 self.write_connection(worker, link, Connection::Interactive);
                 let machine = &mut self.workers[worker].machine;
                 let outputs = with_node!(*machine, node => node.links().get(link).map(|link| link.get_bulk_outputs()));
@@ -150,6 +151,15 @@ impl Simulation {
         Ok(())
     }
 
+    fn update_kernel_states(&mut self, worker: usize, link: LinkId) {
+        let (now, worker, is_linux) = (self.clock.now, &mut self.workers[worker], self.topology.has_linux_kernels);
+        let get_state = |connection| {
+            let socket = *worker.sockets.get(&(link, connection)).filter(|_| is_linux)?;
+            self.network.get_kernel_state(&mut self.clock, socket)
+        };
+        with_node!(worker.machine, node => node.links().update_kernel_states(now, link, get_state));
+    }
+
     /// Returns the dialer's socket, which has no state yet.
     pub(crate) fn create_connection(
         &mut self,
@@ -158,7 +168,11 @@ impl Simulation {
         tls_key: VerifyingKey,
         connection: Connection,
     ) -> SocketId {
-        let algorithm = if connection == Connection::Interactive { TcpAlgorithm::Cubic } else { TcpAlgorithm::Reno };
+        let algorithm = match connection {
+            Connection::Interactive => TcpAlgorithm::Cubic,
+            Connection::Bulk(7..) if self.topology.has_linux_kernels => TcpAlgorithm::LossTolerant,
+            Connection::Bulk(_) => TcpAlgorithm::Reno,
+        };
         let socket = self.network.create_connection(&self.topology, dialer, relay, algorithm);
         let is_proxy_stopped = self.network.interfaces[dialer.0].is_proxy_stopped;
         let listener = self.processes[relay.0].workers.clone().next().filter(|_| !is_proxy_stopped);

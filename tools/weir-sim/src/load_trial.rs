@@ -55,6 +55,9 @@ pub struct LoadTrial {
     /// The load that relays and connectors report
     #[arg(long, default_value_t = 0)]
     pub cpu_percent: u8,
+    /// Kernels neither report their windows nor offer BBR, as on Windows and macOS
+    #[arg(long)]
+    pub opaque_kernels: bool,
     #[arg(long, default_value_t = 60)]
     pub seconds: u64,
     #[arg(long, default_value_t = 1)]
@@ -101,6 +104,7 @@ impl LoadTrial {
             ramp: 0,
             competitor_count: 0,
             competitor_lead: 0,
+            opaque_kernels: false,
             seconds: 60,
             seed,
         }
@@ -109,6 +113,7 @@ impl LoadTrial {
     pub fn run(&self) -> Result<LoadResult, Failure> {
         let mut topology = Topology::default();
         topology.intra_region_rtt = Duration::from_micros(200);
+        topology.has_linux_kernels &= !self.opaque_kernels;
         let relays: Vec<_> = (0..3).map(|_| topology.add_relay(0)).collect();
         let connector = topology.add_connector(0, 0);
         let clients: Vec<_> =

@@ -55,6 +55,8 @@ pub struct Topology {
     pub max_queue_delay: Duration,
     /// A starting node gets the newest directory at once. Otherwise it has to ask its peers.
     pub has_controller: bool,
+    /// As on Linux, kernels report their windows and offer BBR.
+    pub has_linux_kernels: bool,
     region_rtts: BTreeMap<(usize, usize), Duration>,
     pub(crate) hosts: Vec<Host>,
     hosts_by_name: BTreeMap<Name, HostId>,
@@ -74,6 +76,7 @@ impl Default for Topology {
             inter_region_rtt: Duration::from_millis(30),
             max_queue_delay: Duration::from_millis(100),
             has_controller: true,
+            has_linux_kernels: true,
             region_rtts: BTreeMap::new(),
             hosts: Vec::new(),
             hosts_by_name: BTreeMap::new(),

@@ -39,7 +39,7 @@ pub(crate) use self::cpu_load::SATURATED_MARK_LIFETIME;
 pub(crate) use self::table::ENDPOINT_GOSSIP_BUDGET;
 pub use self::{
     accounts::BandwidthPool,
-    bulk::ConnectionSet,
+    bulk::{ConnectionSet, KernelState},
     cell_source::Fill,
     gossip_buffer::UpdateSlot,
     liveness::LinkHealth,

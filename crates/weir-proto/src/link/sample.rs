@@ -29,7 +29,6 @@ impl<T: Copy> LinkTable<T> {
     }
 
     /// If the link has been sampled since the last call, adds the TCP segments and losses that `take_counts` returns.
-    /// Unlike [`Self::record_segments`], it leaves the link's rate alone.
     pub fn record_sampled_segments(&mut self, id: LinkId, take_counts: impl FnOnce() -> (u32, i32)) {
         if let Some(link) = self.get_mut(id)
             && std::mem::take(&mut link.segment_loss.is_sampled)

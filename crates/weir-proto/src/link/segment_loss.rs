@@ -23,15 +23,6 @@ impl SegmentLoss {
         self.lost_count = (self.lost_count + lost_count as f32).max(0.0) * retention;
     }
 
-    pub(super) fn has_loss(&self) -> bool {
-        self.lost_count > 0.0
-    }
-
-    /// It is `false` on a system that does not count segments.
-    pub(super) fn is_lossless(&self) -> bool {
-        self.sent_count > 0.0 && !self.has_loss()
-    }
-
     /// Returns `None` on a system that does not count segments.
     pub(super) fn get_measured_rate(&self) -> Option<f32> {
         (self.sent_count > 0.0).then(|| self.lost_count / self.sent_count.max(SAMPLE_PRIOR_COUNT))

@@ -15,7 +15,7 @@ use std::{
     time::Duration,
 };
 
-use weir_proto::Instant;
+use weir_proto::{Instant, link::KernelState};
 
 pub use self::{control::LinkLocation, port::PortStatistics, tcp::TcpAlgorithm};
 use self::{
@@ -234,6 +234,14 @@ impl Network {
 
     pub fn deliver_reset(&mut self, clock: &mut Clock, socket: SocketId) {
         clock.schedule(clock.now, Event::Network(NetworkEvent::Reset(socket.peer())));
+    }
+
+    /// Returns `None` on a path that has no congestion window.
+    pub fn get_kernel_state(&mut self, clock: &mut Clock, socket: SocketId) -> Option<KernelState> {
+        self.get_path_limits(socket).has_window.then(|| {
+            self.flush_socket(clock, socket);
+            self.pipes[socket.0].sender.get_state()
+        })
     }
 
     /// Returns how many bytes the socket takes. After 0, a `Writable` event follows when it takes some.

@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use weir_proto::Instant;
+use weir_proto::{Instant, link::KernelState};
 
 use super::PathLimits;
 
@@ -26,6 +26,8 @@ const CUBIC_DECREASE: f64 = 0.7;
 pub enum TcpAlgorithm {
     Reno,
     Cubic,
+    /// Stands for BBR, without its pacing and its probes of the RTT: only a timeout reduces the window.
+    LossTolerant,
 }
 
 #[derive(Debug, Clone)]
@@ -61,6 +63,7 @@ pub(super) struct Sender {
     in_flight_count: u64,
     retransmissions: VecDeque<Range<u64>>,
     next_number: u64,
+    retransmission_count: u32,
     /// One more than the number of the last packet that was lost or whose acknowledgement was.
     loss_end: u64,
 
@@ -94,6 +97,7 @@ impl Sender {
             in_flight_count: 0,
             retransmissions: VecDeque::new(),
             next_number: 0,
+            retransmission_count: 0,
             loss_end: 0,
             window: INITIAL_WINDOW,
             threshold: f64::INFINITY,
@@ -107,6 +111,16 @@ impl Sender {
             backoff_exponent: 0,
             max_timeout: None,
             applied_max_timeout: Duration::MAX,
+        }
+    }
+
+    pub fn get_state(&self) -> KernelState {
+        let window_bytes = self.window as u64 * MAX_SEGMENT_SIZE;
+        KernelState {
+            window_bytes,
+            rtt: self.rtt,
+            is_in_slow_start: self.window < self.threshold,
+            lost_count: self.retransmission_count + self.retransmissions.len() as u32,
         }
     }
 
@@ -130,6 +144,7 @@ impl Sender {
         }
         let window = if limits.has_window { self.window as u64 } else { u32::MAX.into() };
         let room = window.checked_sub(self.in_flight_count).filter(|&room| room > 0)?;
+        self.retransmission_count += u32::from(!self.retransmissions.is_empty());
         let range = self.retransmissions.pop_front().unwrap_or_else(|| {
             let end = self.written_offset.min(self.sent_offset + limits.packet_size.min(room * MAX_SEGMENT_SIZE));
             std::mem::replace(&mut self.sent_offset, end)..end
@@ -143,7 +158,7 @@ impl Sender {
 
     fn restart_after_idle(&mut self, now: Instant) {
         let timeout_count = (now - self.timer_started_at).div_duration_f64(self.get_timeout()).floor();
-        if timeout_count >= 1.0 && self.window > INITIAL_WINDOW {
+        if timeout_count >= 1.0 && self.window > INITIAL_WINDOW && self.algorithm != TcpAlgorithm::LossTolerant {
             self.threshold = self.threshold.max(0.75 * self.window);
             self.window = (self.window * (-timeout_count).exp2()).max(INITIAL_WINDOW);
         }
@@ -198,6 +213,9 @@ impl Sender {
     }
 
     fn reduce_window(&mut self, now: Instant) {
+        if self.algorithm == TcpAlgorithm::LossTolerant {
+            return;
+        }
         let is_yielding = self.window < self.cubic_epoch.1;
         self.cubic_epoch = (now, self.window * if is_yielding { (1.0 + CUBIC_DECREASE) / 2.0 } else { 1.0 });
         let factor = if self.algorithm == TcpAlgorithm::Reno { 0.5 } else { CUBIC_DECREASE };
@@ -211,7 +229,7 @@ impl Sender {
             self.window = (self.window + packet_count).min(self.threshold).min(self.window.max(2.0 * peak_count));
         } else if peak_count >= self.window.floor() {
             let increase_per_rtt = match self.algorithm {
-                TcpAlgorithm::Reno => 1.0,
+                TcpAlgorithm::Reno | TcpAlgorithm::LossTolerant => 1.0,
                 TcpAlgorithm::Cubic => {
                     let (start, plateau) = self.cubic_epoch;
                     let plateau_time = ((plateau - self.threshold).max(0.0) / CUBIC_SCALE).cbrt();
@@ -247,6 +265,7 @@ impl Sender {
         (self.timer_started_at, self.applied_max_timeout) = (now, self.max_timeout.unwrap_or(Duration::MAX));
         if !std::mem::replace(&mut self.has_sent_probe, true) {
             let range = self.in_flight.back()?.packet.range.clone();
+            self.retransmission_count += 1;
             return Some(self.record_transmission(now, range));
         }
         if self.backoff_exponent == 0 {

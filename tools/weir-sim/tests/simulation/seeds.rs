@@ -123,12 +123,12 @@ mod known_issues {
     #[test]
     fn no_random_scenario_fails_outside_the_known_classes() {
         let seeds = [700040292, 700052862, 700090445, 700136302, 700144730, 700158766, 700160966, 700176142, 700192602];
-        assert_seeds_outside_classes(&seeds, &[700136302], "for more than 5 s");
+        assert_seeds_outside_classes(&seeds, &[], "for more than 5 s");
     }
 
     #[test]
     fn a_drain_interrupts_no_stream_at_128_kbit_s() {
-        assert_seeds_outside_classes(&[560017684], &[560017684], "no fault touched");
+        assert_seeds_outside_classes(&[560017684], &[], "no fault touched");
     }
 
     /// These delays on long paths are outside their classes' bounds.
@@ -136,7 +136,7 @@ mod known_issues {
     fn no_delay_on_a_long_path_fails_a_run() {
         assert_seeds_outside_classes(
             &[540012320, 540013934, 550044060, 550059076, 550061696],
-            &[540013934],
+            &[],
             "for more than 5 s",
         );
     }
@@ -144,19 +144,23 @@ mod known_issues {
     #[test]
     fn a_stream_on_a_long_path_resumes_within_5_seconds() {
         let seeds = [70002172, 70002178, 70002490, 70003024, 70004086, 70005314];
-        assert_seeds_in_class(KnownIssue::DelayOnLongPath, &seeds, &[70002178, 70004086]);
+        assert_seeds_in_class(KnownIssue::DelayOnLongPath, &seeds, &[70002172, 70002178]);
     }
 
     #[test]
     fn data_flows_within_5_seconds_of_a_degradation() {
         let seeds = [70000082, 70000874, 70001464, 70003028, 70003138, 70005274];
-        assert_seeds_in_class(KnownIssue::DelayByDegradedRelay, &seeds, &[70000874, 70001464, 70003138, 70005274]);
+        assert_seeds_in_class(
+            KnownIssue::DelayByDegradedRelay,
+            &seeds,
+            &[70000082, 70000874, 70001464, 70003138, 70005274],
+        );
     }
 
     #[test]
     fn a_stream_among_three_relays_resumes_within_5_seconds() {
         let seeds = [42318, 123130, 83000610, 520012030, 530032276, 540036432];
-        assert_seeds_in_class(KnownIssue::DelayAmongThreeRelays, &seeds, &[42318, 123130]);
+        assert_seeds_in_class(KnownIssue::DelayAmongThreeRelays, &seeds, &[123130]);
     }
 
     #[test]

@@ -8,8 +8,10 @@ use crate::{
     wire::{MAX_BULK_CONNECTION_COUNT, Purpose},
 };
 
-/// The first connection is dialed after this many paced bytes. One small reply is not worth a TLS handshake.
+/// The first connection is dialed after this many recent paced bytes. Small replies are not worth a TLS handshake.
 const DIAL_THRESHOLD: u32 = 32 << 10;
+/// Without loss, a link has at most one connection for this many recent bytes.
+const BYTES_PER_CONNECTION: u32 = 128 << 10;
 /// Handshakes are not paced, and several at once would overflow a short queue.
 const DIAL_INTERVAL: Duration = Duration::from_millis(20);
 /// Each costs the relay a handshake and a descriptor, so a link uses fewer than the protocol allows.
@@ -75,6 +77,7 @@ pub(in crate::link) struct BulkConnections {
     keepalive_at: Instant,
     /// A paced record has passed since the last keepalives.
     is_active: bool,
+    /// It halves with each `KEEPALIVE_INTERVAL`.
     paced_bytes: u32,
     /// How many either side has asked for.
     requested_count: u8,
@@ -92,6 +95,11 @@ impl BulkConnections {
         self.is_active = true;
         self.paced_bytes = self.paced_bytes.saturating_add(byte_count as u32);
         self.requested_count = self.requested_count.max((self.paced_bytes >= DIAL_THRESHOLD).into());
+    }
+
+    /// How many connections the recent traffic is worth, if their only use is their initial windows.
+    pub fn count_amortized(&self) -> u8 {
+        (self.paced_bytes / BYTES_PER_CONNECTION).min(MAX_COUNT.into()) as u8
     }
 
     pub fn requested_count(&self) -> u8 {
@@ -170,8 +178,12 @@ impl BulkConnections {
 
     /// An idle link keeps only its first bulk connection.
     pub fn schedule_keepalives(&mut self, now: Instant) {
-        if self.address.is_some() && now >= self.keepalive_at {
-            self.keepalive_at = now + KEEPALIVE_INTERVAL;
+        if now < self.keepalive_at {
+            return;
+        }
+        self.keepalive_at = now + KEEPALIVE_INTERVAL;
+        self.paced_bytes /= 2;
+        if self.address.is_some() {
             self.open.iter().for_each(|connection| self.keepalives.insert(connection));
             if !std::mem::take(&mut self.is_active) {
                 self.open.iter().skip(1).for_each(|connection| self.retire(connection));

@@ -12,12 +12,12 @@ mod sender;
 
 use std::time::Duration;
 
-pub use self::connections::ConnectionSet;
 use self::{
     connections::BulkConnections,
     outbound::{Outbound, Report},
     receiver::BulkReceiver,
 };
+pub use self::{connections::ConnectionSet, sender::KernelState};
 use super::{
     Connection,
     rate::{LinkEstimate, PingBaseline, PortMembership, SentRecord},
@@ -274,18 +274,17 @@ impl BulkTransport {
         let cpu_use = peer_cpu_use.max(self.cpu_use);
         let port = self.port.as_ref().map(|port| &port.outbound);
         let report = Report { record_counts, delays, cpu_use, port };
-        outbound.handle_report(now, report, self.ping_baseline, &mut self.connections)?;
+        outbound.handle_report(now, report, self.ping_baseline, &self.connections)?;
         self.select_connection(now);
         self.has_window_update = true;
         Ok(())
     }
 
-    pub fn may_revert_cap(&self) -> bool {
-        self.outbound.as_ref().is_some_and(|outbound| outbound.controller.may_revert_cap())
-    }
-
-    pub fn revert_spurious_cap(&mut self) {
-        self.outbound.iter_mut().for_each(|outbound| outbound.controller.revert_spurious_cap());
+    pub fn update_kernel_states(&mut self, now: Instant, get_state: impl FnMut(Connection) -> Option<KernelState>) {
+        if let Some(outbound) = self.outbound.as_mut().filter(|it| !it.sender.stale_connections.is_empty()) {
+            outbound.update_kernel_states(now, &mut self.connections, get_state);
+            self.select_connection(now);
+        }
     }
 
     pub fn has_unreported_records(&self) -> bool {

@@ -4,13 +4,13 @@ use std::time::Duration;
 
 use super::{
     connections::BulkConnections,
-    sender::{BulkSender, MIN_RETRANSMISSION_TIMEOUT},
+    sender::{BulkSender, KernelState, MIN_RETRANSMISSION_TIMEOUT},
 };
 use crate::{
     Instant,
     link::{
         Connection,
-        rate::{Membership, PACKET_SIZE, PingBaseline, RateController},
+        rate::{INITIAL_WINDOW_BYTES, Membership, PACKET_SIZE, PingBaseline, RateController},
     },
     wire::{CpuUse, Delays, RecordHeader, Violation},
 };
@@ -32,6 +32,9 @@ const REORDERING_MARGIN: Duration = Duration::from_millis(4);
 /// this much.
 const MIN_RETRANSMISSION_DELAY: Duration = Duration::from_millis(20);
 
+/// Two hosts add up to this much to the RTT that their kernels measure.
+const MAX_PROCESSING_DELAY: Duration = Duration::from_millis(10);
+
 /// A first loss dials this many connections.
 const MULTIPATH_COUNT: u8 = 3;
 /// Beside other TCP traffic, paced Reno windows take about the share of one CUBIC flow with one connection for
@@ -39,6 +42,8 @@ const MULTIPATH_COUNT: u8 = 3;
 const RTT_PER_COMPETING_CONNECTION: f64 = 0.035;
 /// With fewer packets in flight, a kernel often needs a timeout to notice a loss.
 const MIN_PACKETS_PER_CONNECTION: f64 = 4.0;
+/// A kernel restarts from its initial window after a pause. From this RTT on, a burst is striped over several of those.
+const MIN_STRIPING_RTT: Duration = Duration::from_millis(25);
 /// A shorter backlog is a reply, which ends before further connections could help.
 const MIN_TRANSFER_SIZE: usize = 48 << 10;
 
@@ -79,24 +84,34 @@ impl Outbound {
             if self.controller.is_competing() { self.count_competing_connections().into() } else { usize::MAX };
         let (sender, mut candidates) = (&self.sender, connections.open.iter().take(max_count));
         let mut selected = candidates.next()?;
-        let mut window_bytes = if now < self.multipath_until { 0.0 } else { sender.get_window_bytes(selected) };
+        // A loss holds up all of its connection's records and reports, and on a long path for seconds.
+        let is_spread = self.controller.is_path_long() || now < self.multipath_until;
+        let max_bytes = if is_spread { INITIAL_WINDOW_BYTES } else { f64::INFINITY };
+        let get_window_bytes = |connection| sender.get_window_bytes(connection).min(max_bytes);
+        let mut window_bytes = if now < self.multipath_until { 0.0 } else { get_window_bytes(selected) };
         for connection in candidates {
             if window_bytes >= self.controller.window() && sender.get_load(selected) < 1.0 {
                 break;
             }
-            window_bytes += sender.get_window_bytes(connection);
+            window_bytes += get_window_bytes(connection);
             if sender.get_load(connection) < sender.get_load(selected) {
                 selected = connection;
             }
         }
-        Some(selected)
+        // Until it pauses, the interactive connection is several round trips of slow start ahead of the new ones.
+        let is_spilling = sender.get_load(selected) >= 1.0
+            && now >= self.multipath_until
+            && !self.controller.is_competing()
+            && sender.get_load(Connection::Interactive) < 1.0
+            && !sender.is_idle(now, Connection::Interactive, self.controller.get_rtt());
+        Some(if is_spilling { Connection::Interactive } else { selected })
     }
 
     pub fn is_connection_full(&self, connection: Connection, connections: &BulkConnections) -> bool {
         let (load, controller) = (self.sender.get_load(connection), &self.controller);
         // Once no connection can be added, a kernel whose algorithm is bolder than Reno may show what it can do.
         let is_unlimited =
-            connections.is_complete() && !controller.is_competing() && self.sender.has_lost_record(connection);
+            connections.is_complete() && !controller.is_competing() && self.sender.is_reduction_assumed(connection);
         load.is_infinite() || (load >= 1.0 && controller.is_awaiting_report() && !is_unlimited)
     }
 
@@ -109,8 +124,11 @@ impl Outbound {
     ) -> Option<(usize, bool)> {
         // A coarse burst may pass the kernel's window. If the kernel holds it back, its spacing halves the next one.
         if self.is_connection_full(connection, connections) && !self.controller.is_in_coarse_burst(now) {
-            self.controller.record_underuse();
-            connections.request_count(self.count_useful_connections(now, connection, connections.open.len()));
+            let next = self.select_connection(now, connections).unwrap_or(connection);
+            if self.is_connection_full(next, connections) {
+                self.controller.record_underuse();
+                connections.request_count(self.count_useful_connections(now, connection, connections));
+            }
             return None;
         }
         let (size, is_report_due) = self.controller.poll_record(now, self.backlog_bytes > 0)?;
@@ -126,14 +144,21 @@ impl Outbound {
     }
 
     /// Called while the window of `connection` is the limit.
-    fn count_useful_connections(&self, now: Instant, connection: Connection, open_count: usize) -> u8 {
+    fn count_useful_connections(&self, now: Instant, connection: Connection, connections: &BulkConnections) -> u8 {
+        let open_count = connections.open.len();
+        let burst_size = self.controller.window().min(self.backlog_bytes as f64 + INITIAL_WINDOW_BYTES / 2.0);
+        let stripe_count = match self.controller.get_path_rtt() < MIN_STRIPING_RTT || self.controller.is_cpu_busy() {
+            true => 0,
+            false => ((burst_size / INITIAL_WINDOW_BYTES).ceil() as u8).min(connections.count_amortized()),
+        };
         let max_count = match &self.controller {
-            controller if self.backlog_bytes < MIN_TRANSFER_SIZE || controller.is_capped(now) => 0,
+            controller if controller.is_capped(now) => 0,
+            _ if self.backlog_bytes < MIN_TRANSFER_SIZE => stripe_count,
             controller if controller.is_competing() => self.count_competing_connections(),
             // A slow start or a second round of dials would cost seconds.
             controller if controller.is_path_long() => u8::MAX,
             _ if self.sender.has_lost_record(connection) => 2 * open_count as u8 + 1,
-            _ => 0,
+            _ => stripe_count,
         };
         max_count.min((self.controller.window() / (MIN_PACKETS_PER_CONNECTION * PACKET_SIZE as f64)) as u8)
     }
@@ -166,9 +191,13 @@ impl Outbound {
         now: Instant,
         report: Report<'_>,
         pings: PingBaseline,
-        connections: &mut BulkConnections,
+        connections: &BulkConnections,
     ) -> Result<(), Violation> {
         let Self { sender, controller, .. } = self;
+        // On a shorter path a loss is repaired too soon to matter.
+        if controller.get_path_rtt() >= MIN_RETRANSMISSION_DELAY && !report.is_cpu_saturated() {
+            sender.expire_kernel_states();
+        }
         let (mut byte_count, oldest, was_filling) = (0, sender.get_oldest_record(), sender.is_filling_first_window());
         let Some((connection, newest)) = sender.apply_counts(report.record_counts, &mut byte_count)? else {
             return Ok(());
@@ -186,31 +215,20 @@ impl Outbound {
                 }
             }
         }
-        let mut has_loss = false;
         // A saturated node serves its connections late and in turn, which looks like reordering or a retransmission.
         let margin = if report.is_cpu_saturated() { MIN_RETRANSMISSION_TIMEOUT } else { REORDERING_MARGIN };
         // So does one that has been descheduled. The connection that it reads first shows that pause as a rise in delay.
         let margin = margin + Duration::from_micros(report.delays.map_or(0, |delays| delays.max_rise).into());
         let max_hold_time = if controller.is_path_long() { rtt / 2 } else { Duration::ZERO };
-        for record in sender.detect_losses(now, newest.sent_at - (rtt / 4 + margin), max_hold_time) {
-            controller.record_loss(now, &record);
-            has_loss = true;
-        }
+        sender.find_late_records(newest.sent_at - (rtt / 4 + margin), max_hold_time);
         let is_alone = (connections.open.len() <= 1 || now >= self.multipath_until) && !report.is_cpu_saturated();
         let spike = report.delays.filter(|_| is_alone).and_then(|delays| find_spike(delays, rtt));
         let spike = spike.filter(|&spike| spike > controller.get_port_delay());
         // A kernel whose slow start lags behind the model holds records for up to an RTT.
         let is_held = |spike| connection == Connection::Interactive || (was_filling && spike < rtt * 3 / 2);
-        if spike.is_some_and(|it| !is_held(it) && sender.record_loss(now, connection, newest.sent_at - it, in_flight)) {
-            controller.record_loss(now, &oldest.unwrap_or(newest));
-            has_loss = true;
-        }
-        if has_loss {
-            self.multipath_until = now + LOSS_MEMORY;
-            // At a full port, the handshakes would cost a slow link more than its losses do.
-            let is_slow = controller.is_port_limited()
-                && controller.window() < 2.0 * MIN_PACKETS_PER_CONNECTION * PACKET_SIZE as f64;
-            connections.request_count(if is_slow { 0 } else { MULTIPATH_COUNT });
+        if let Some(spike) = spike.filter(|&spike| !is_held(spike)) {
+            let packet_count = (in_flight / PACKET_SIZE as f64).ceil() as u32;
+            sender.suspect_loss(connection, newest.sent_at - spike, oldest.unwrap_or(newest), packet_count);
         }
         let delays = report.delays.filter(|_| spike.is_none());
         if let Some(delays) = delays {
@@ -221,8 +239,39 @@ impl Outbound {
             controller.apply_allocation(now, port.record_report(now, byte_count, report.delays));
         }
         controller.record_delivery(now, byte_count, sender.get_oldest_record().map_or(now, |record| record.sent_at));
-        controller.handle_report(now, &newest, delays);
+        let may_be_held = sender.may_hold_records(connection, newest.sent_at, rtt);
+        controller.handle_report(now, &newest, delays, may_be_held);
         Ok(())
+    }
+
+    /// Corrects the windows, and decides whether the late records are lost.
+    pub fn update_kernel_states(
+        &mut self,
+        now: Instant,
+        connections: &mut BulkConnections,
+        mut get_state: impl FnMut(Connection) -> Option<KernelState>,
+    ) {
+        let Self { sender, controller, .. } = self;
+        let mut has_loss = false;
+        for connection in std::mem::take(&mut sender.stale_connections).iter() {
+            // A connection that ends at a proxy says nothing about the rest of the path.
+            let is_end_to_end = |state: &KernelState| 2 * state.rtt + MAX_PROCESSING_DELAY > controller.get_path_rtt();
+            let state = get_state(connection).filter(is_end_to_end);
+            let loss = sender.apply_kernel_state(now, connection, state, controller.is_competing());
+            loss.packet_count.into_iter().for_each(|count| controller.count_lost_packets(count));
+            if let Some(record) = loss.first_record {
+                controller.record_loss(now, &record);
+                has_loss = true;
+            }
+        }
+        if !has_loss {
+            return;
+        }
+        self.multipath_until = now + LOSS_MEMORY;
+        // At a full port, the handshakes would cost a slow link more than its losses do.
+        let is_slow =
+            controller.is_port_limited() && controller.window() < 2.0 * MIN_PACKETS_PER_CONNECTION * PACKET_SIZE as f64;
+        connections.request_count(if is_slow { 0 } else { MULTIPATH_COUNT });
     }
 
     /// Returns whether the bulk connections have stalled. A report has preceded the pong.
@@ -281,13 +330,17 @@ mod tests {
         (1..=40).find(|&second| {
             let (now, record_counts) = (sent_at + Duration::from_secs(second.into()), &[0, get_count(second)]);
             let report = Report { record_counts, delays: None, cpu_use: CpuUse::Light, port: None };
-            outbound.handle_report(now, report, PingBaseline::default(), &mut BulkConnections::new(true)).unwrap();
+            outbound.handle_report(now, report, PingBaseline::default(), &BulkConnections::new(true)).unwrap();
             outbound.handle_pong(now, now - RTT, RTT)
         })
     }
 
     /// Returns whether a record counts as lost once one that was sent `interval_ms` later has arrived.
     fn is_overtaken_record_lost(rtt_ms: u64, interval_ms: u64, max_rise_ms: u32) -> bool {
+        is_record_lost(rtt_ms, interval_ms, max_rise_ms, None)
+    }
+
+    fn is_record_lost(rtt_ms: u64, interval_ms: u64, max_rise_ms: u32, kernel_state: Option<KernelState>) -> bool {
         let [rtt, interval] = [rtt_ms, interval_ms].map(Duration::from_millis);
         let (mut outbound, sent_at) = (Outbound::new(rtt), Instant::ZERO + Duration::from_secs(100));
         for (index, sent_at) in [(0, sent_at), (1, sent_at + interval)] {
@@ -297,7 +350,8 @@ mod tests {
         let (now, mut connections) = (sent_at + interval + rtt, BulkConnections::new(true));
         let delays = Some(Delays { min: 0, latest_above_min: 0, max_rise: max_rise_ms * 1000, burst_span: 0 });
         let report = Report { record_counts: &[0, 0, 1], delays, cpu_use: CpuUse::Light, port: None };
-        outbound.handle_report(now, report, PingBaseline::default(), &mut connections).unwrap();
+        outbound.handle_report(now, report, PingBaseline::default(), &connections).unwrap();
+        outbound.update_kernel_states(now, &mut connections, |_| kernel_state);
         outbound.sender.has_lost_record(Connection::Bulk(0))
     }
 
@@ -311,6 +365,17 @@ mod tests {
     fn a_record_that_is_overtaken_during_a_pause_of_the_receiver_is_not_lost() {
         assert!(!is_overtaken_record_lost(40, 30, 30));
         assert!(is_overtaken_record_lost(40, 30, 0) && is_overtaken_record_lost(40, 60, 30));
+    }
+
+    #[test]
+    fn the_kernel_decides_what_is_lost_unless_its_connection_ends_at_a_proxy() {
+        let is_lost = |interval_ms, kernel_rtt_ms, lost_count| {
+            let rtt = Duration::from_millis(kernel_rtt_ms);
+            let state = KernelState { window_bytes: 14_480, rtt, is_in_slow_start: true, lost_count };
+            is_record_lost(100, interval_ms, 0, Some(state))
+        };
+        assert!(!is_lost(90, 100, 0) && is_lost(1, 100, 1));
+        assert!(is_lost(90, 2, 0) && !is_lost(1, 2, 1));
     }
 
     #[test]

@@ -1,11 +1,12 @@
 //! Numbers paced records, spreads them over the connections, and finds out from reports which have been lost.
 //!
-//! Each connection's kernel halves its window after a loss, whatever the cause. The sender follows that window with
-//! Reno's rules, the most cautious in use, and stays within it. A record that is late has therefore been lost and not
-//! held back, and when the windows are too small together, another connection is needed.
+//! Each connection's kernel halves its window after a loss, whatever the cause. The sender stays within that window, and
+//! when the windows are too small together, another connection is needed. Where the kernel does not report its window,
+//! or reports only the path to a proxy, the sender follows it with Reno's rules, the most cautious in use.
 
 use std::{collections::VecDeque, time::Duration};
 
+use super::ConnectionSet;
 use crate::{
     Instant,
     link::{
@@ -19,11 +20,44 @@ use crate::{
 const FIRST_WINDOW: f64 = INITIAL_WINDOW - 1.0;
 /// After a loss, a kernel's window grows only while about this much of it is used.
 const USED_FRACTION: f64 = 0.75;
+/// A full record with its TLS overhead.
+const SEGMENT_SIZE: f64 = 1448.0;
 const MIN_WINDOW: f64 = 2.0;
 /// A kernel that has been idle for an RTT and this long starts again from its initial window.
 pub(super) const MIN_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
 /// Half of what the 16-bit counts of a report can tell apart.
 const MAX_RECORD_COUNT: usize = 1 << 15;
+
+/// A report lags behind TCP's acknowledgements, and a kernel's window grows only while it is full.
+const OVERCOMMITMENT: f64 = 1.2;
+
+/// The sending side of a TCP connection, as its kernel reports it.
+#[derive(Debug, Clone, Copy)]
+pub struct KernelState {
+    /// The least of the congestion window, the peer's receive window, and what the kernel's pacing allows in `rtt`.
+    pub window_bytes: u64,
+    pub rtt: Duration,
+    pub is_in_slow_start: bool,
+    /// The running total of the segments that are considered lost. It wraps.
+    pub lost_count: u32,
+}
+
+/// A late record. It is lost unless the kernel knows that it has only been held back.
+#[derive(Debug, Clone, Copy)]
+struct LateRecord {
+    record: SentRecord,
+    /// The packets that were in flight.
+    packet_count: u32,
+}
+
+/// What a connection has lost since it was last checked.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Loss {
+    /// If a recovery has started.
+    pub first_record: Option<SentRecord>,
+    /// If the kernel reports it.
+    pub packet_count: Option<u32>,
+}
 
 /// One connection's unreported records, and its kernel's window in packets.
 #[derive(Debug)]
@@ -36,6 +70,11 @@ struct Ledger {
     /// Records sent before this time cause no further reduction.
     recovery_end: Instant,
     last_sent_at: Instant,
+    late_record: Option<LateRecord>,
+    /// The kernel's last count.
+    lost_count: u32,
+    has_kernel_state: bool,
+    last_reported: SentRecord,
 }
 
 impl Default for Ledger {
@@ -48,6 +87,10 @@ impl Default for Ledger {
             threshold: f64::INFINITY,
             recovery_end: Instant::ZERO,
             last_sent_at: Instant::ZERO,
+            late_record: None,
+            lost_count: 0,
+            has_kernel_state: false,
+            last_reported: SentRecord::default(),
         }
     }
 }
@@ -57,6 +100,10 @@ fn count_packets(byte_count: u32) -> u32 {
 }
 
 impl Ledger {
+    fn is_idle(&self, now: Instant, rtt: Duration) -> bool {
+        now - self.last_sent_at > rtt + MIN_RETRANSMISSION_TIMEOUT
+    }
+
     /// The part of the window that is in use.
     fn get_load(&self) -> f64 {
         if self.records.len() >= MAX_RECORD_COUNT { f64::INFINITY } else { self.packet_count as f64 / self.window }
@@ -86,18 +133,44 @@ impl Ledger {
             // A keepalive has no offset, and the rate controller waits for that of the last record before it.
             newest = newest.into_iter().chain([record]).max_by_key(|record: &SentRecord| record.end_offset);
         }
+        self.last_reported = newest.unwrap_or(self.last_reported);
         Ok(newest)
     }
 
-    /// Returns whether the loss of a record sent at `sent_at` starts a new recovery.
-    fn record_loss(&mut self, now: Instant, sent_at: Instant, packet_count: u32) -> bool {
-        let is_new = sent_at >= self.recovery_end;
-        if is_new {
+    /// Only the first of a recovery counts.
+    fn suspect_loss(&mut self, sent_at: Instant, late_record: LateRecord) {
+        if sent_at >= self.recovery_end {
+            self.late_record.get_or_insert(late_record);
+        }
+    }
+
+    /// Without a `state`, a late record is a lost one.
+    fn apply_kernel_state(&mut self, now: Instant, state: Option<KernelState>, is_cautious: bool) -> Loss {
+        let mut late_record = self.late_record.take();
+        self.has_kernel_state = state.is_some();
+        let packet_count = state.map(|state| {
+            // The count falls if a segment was only reordered, and an idle connection's includes its keystrokes.
+            let added_count = (state.lost_count.wrapping_sub(self.lost_count) as i32).max(0) as u32;
+            self.lost_count = self.lost_count.wrapping_add(added_count);
+            added_count.min(self.window.max(self.packet_count.into()) as u32)
+        });
+        if let Some(count) = packet_count {
+            let record = self.records.front().copied().unwrap_or(self.last_reported);
+            let oldest = LateRecord { record, packet_count: self.packet_count };
+            late_record = late_record.or((record.sent_at >= self.recovery_end).then_some(oldest)).filter(|_| count > 0);
+        }
+        if let Some(late) = late_record {
             // The kernel's window is at most twice what has been in flight.
-            self.window = (self.window / 2.0).min(packet_count as f64).max(MIN_WINDOW);
+            self.window = (self.window / 2.0).min(late.packet_count.into()).max(MIN_WINDOW);
             (self.threshold, self.recovery_end) = (self.window, now);
         }
-        is_new
+        if let Some(state) = state {
+            // A slow start sends in bursts, so a record beyond the window would wait for up to an RTT.
+            let gain = if state.is_in_slow_start || is_cautious { 1.0 } else { OVERCOMMITMENT };
+            let max_window = if is_cautious { self.window } else { f64::INFINITY };
+            self.window = (gain * state.window_bytes as f64 / SEGMENT_SIZE).min(max_window).max(MIN_WINDOW);
+        }
+        Loss { first_record: late_record.map(|late| late.record), packet_count }
     }
 }
 
@@ -106,6 +179,8 @@ pub(in crate::link) struct BulkSender {
     /// By connection index.
     ledgers: Vec<Ledger>,
     next_sequence: u32,
+    /// The connections whose kernel state would change a decision.
+    pub stale_connections: ConnectionSet,
 }
 
 impl BulkSender {
@@ -118,7 +193,11 @@ impl BulkSender {
             self.ledgers.resize_with(connection.index() + 1, Ledger::default);
         }
         let ledger = &mut self.ledgers[connection.index()];
-        if record.sent_at - ledger.last_sent_at > rtt + MIN_RETRANSMISSION_TIMEOUT {
+        if ledger.is_idle(record.sent_at, rtt) {
+            // The kernel may keep more, which shows only after this write.
+            if ledger.window > INITIAL_WINDOW && has_runs {
+                self.stale_connections.insert(connection);
+            }
             ledger.window = ledger.window.min(INITIAL_WINDOW);
         }
         ledger.last_sent_at = record.sent_at;
@@ -130,8 +209,13 @@ impl BulkSender {
     /// A new connection has taken the index of one that has retired. The counts of records go on.
     pub fn reset_window(&mut self, connection: Connection) {
         if let Some(ledger) = self.ledgers.get_mut(connection.index()) {
-            (ledger.window, ledger.threshold) = (FIRST_WINDOW, f64::INFINITY);
+            (ledger.window, ledger.threshold, ledger.lost_count) = (FIRST_WINDOW, f64::INFINITY, 0);
         }
+    }
+
+    /// Whether the connection's kernel has restarted from its initial window.
+    pub fn is_idle(&self, now: Instant, connection: Connection, rtt: Duration) -> bool {
+        self.ledgers.get(connection.index()).is_none_or(|ledger| ledger.is_idle(now, rtt))
     }
 
     pub fn has_used(&self, connection: Connection) -> bool {
@@ -158,6 +242,11 @@ impl BulkSender {
         self.ledgers.get(connection.index()).map_or(FIRST_WINDOW, |it| it.window) * PACKET_SIZE as f64
     }
 
+    /// Whether the window has been reduced by Reno's rule, which the kernel may not follow.
+    pub fn is_reduction_assumed(&self, connection: Connection) -> bool {
+        self.has_lost_record(connection) && !self.ledgers[connection.index()].has_kernel_state
+    }
+
     pub fn has_lost_record(&self, connection: Connection) -> bool {
         self.ledgers.get(connection.index()).is_some_and(|ledger| ledger.threshold.is_finite())
     }
@@ -169,6 +258,18 @@ impl BulkSender {
     /// The oldest record on a bulk connection that no report has covered.
     pub fn get_oldest_record(&self) -> Option<SentRecord> {
         self.ledgers.iter().skip(1).filter_map(|ledger| ledger.records.front().copied()).min_by_key(|it| it.sent_at)
+    }
+
+    /// Asks for the kernel states of the connections that have records in flight.
+    pub fn expire_kernel_states(&mut self) {
+        let indexes = (0..self.ledgers.len()).filter(|&index| self.ledgers[index].packet_count > 0);
+        indexes.for_each(|index| self.stale_connections.insert(Connection::from_index(index)));
+    }
+
+    /// Whether the kernel may have held back the connection's latest records.
+    pub fn may_hold_records(&self, connection: Connection, sent_at: Instant, rtt: Duration) -> bool {
+        let ledger = &self.ledgers[connection.index()];
+        sent_at < ledger.recovery_end + rtt || ledger.get_load() >= USED_FRACTION
     }
 
     /// Returns the newest record that the report adds, with its connection.
@@ -188,24 +289,37 @@ impl BulkSender {
         Ok(newest)
     }
 
-    /// Declares lost what was sent before `deadline` and has not arrived, once per recovery of each connection.
+    /// Suspects the loss of what was sent before `deadline` and has not arrived, once per recovery of each connection.
     /// A kernel in slow start holds records back, so a connection without an earlier loss gets `max_hold_time` more.
-    pub fn detect_losses(
-        &mut self,
-        now: Instant,
-        deadline: Instant,
-        max_hold_time: Duration,
-    ) -> impl Iterator<Item = SentRecord> {
-        self.ledgers.iter_mut().filter_map(move |ledger| {
+    pub fn find_late_records(&mut self, deadline: Instant, max_hold_time: Duration) {
+        for index in 0..self.ledgers.len() {
+            let ledger = &self.ledgers[index];
             let deadline = if ledger.threshold.is_infinite() { deadline - max_hold_time } else { deadline };
-            let record = *ledger.records.front().filter(|record| record.sent_at < deadline)?;
-            ledger.record_loss(now, record.sent_at, ledger.packet_count).then_some(record)
-        })
+            if let Some(&record) = ledger.records.front().filter(|record| record.sent_at < deadline) {
+                self.suspect_loss(Connection::from_index(index), record.sent_at, record, ledger.packet_count);
+            }
+        }
     }
 
-    /// Returns whether the loss of a record sent at `sent_at` starts a new recovery.
-    pub fn record_loss(&mut self, now: Instant, connection: Connection, sent_at: Instant, in_flight: f64) -> bool {
-        self.ledgers[connection.index()].record_loss(now, sent_at, count_packets(in_flight as u32))
+    /// A packet that was sent at `sent_at`, while `packet_count` were in flight, is late. `record` stands for it.
+    pub fn suspect_loss(&mut self, connection: Connection, sent_at: Instant, record: SentRecord, packet_count: u32) {
+        let ledger = &mut self.ledgers[connection.index()];
+        ledger.suspect_loss(sent_at, LateRecord { record, packet_count });
+        if ledger.late_record.is_some() {
+            self.stale_connections.insert(connection);
+        }
+    }
+
+    pub(super) fn apply_kernel_state(
+        &mut self,
+        now: Instant,
+        connection: Connection,
+        state: Option<KernelState>,
+        is_competing: bool,
+    ) -> Loss {
+        // A keystroke must find room in its kernel's window, and a competing link must not take BBR's share.
+        let is_cautious = connection == Connection::Interactive || is_competing;
+        self.ledgers[connection.index()].apply_kernel_state(now, state, is_cautious)
     }
 
     pub fn release_memory(&mut self) {
@@ -292,8 +406,10 @@ mod tests {
     fn a_loss_halves_the_window_once_per_recovery_and_it_then_grows_by_a_packet_per_round() {
         let mut sender = BulkSender::default();
         send_packets(&mut sender, FIRST, 1..10);
-        let mut count_losses =
-            |deadline| sender.detect_losses(get_time(100), get_time(deadline), Duration::ZERO).count();
+        let mut count_losses = |deadline| {
+            sender.find_late_records(get_time(deadline), Duration::ZERO);
+            sender.apply_kernel_state(get_time(100), FIRST, None, false).first_record.iter().count()
+        };
         assert_eq!([1, 2, 9].map(&mut count_losses), [0, 1, 0]);
         sender.apply_counts(&[0, 9], &mut 0).unwrap();
         assert!(sender.has_lost_record(FIRST) && count_window_packets(&sender) == 4.5);

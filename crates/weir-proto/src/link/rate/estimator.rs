@@ -17,6 +17,14 @@ const MAX_LEAD: f64 = 3.0;
 const MIN_GROWTH: f64 = 0.01;
 /// Fast growth stops at this part of the rate that trains show.
 const TRAIN_MARGIN: f64 = 0.92;
+/// Hosts cannot time a train more precisely.
+const MIN_DISPERSION: f64 = 0.0002;
+/// While trains show this many times the rate, it grows twice as fast as the kernels' windows, which then set the pace.
+const FAR_HEADROOM: f64 = 6.0;
+/// While trains show headroom, a delay of this part of the RTT is the hosts' noise and does not end a start.
+const START_NOISE: f64 = 1.0 / 64.0;
+/// A kept rate sends at most this much before a train has confirmed it. That bounds the queue if the path has become slow.
+const MAX_KEPT_WINDOW: f64 = 128.0 * PACKET;
 /// The growth per round on a long path whose trains show less than it delivers, because jitter has delayed them.
 const MAX_UNCHECKED_GROWTH: f64 = 0.125;
 /// For this many rounds of a start on a long path, one fast train overrides the delays that have ended the growth.
@@ -45,6 +53,8 @@ pub(super) struct Sample {
     /// The newest record's own queueing delay, and the bytes that were written directly ahead of it.
     pub latest_delay: f64,
     pub train_bytes: f64,
+    /// The bytes since the last restart, up to the newest record.
+    pub flight_bytes: f64,
     pub max_rise: Option<f64>,
     /// The time in which `byte_count` bytes were sent.
     pub interval: f64,
@@ -66,6 +76,8 @@ pub(super) struct Estimator {
     pub allowance: f64,
     /// How many clients' shares of a common bottleneck the link claims.
     pub weight: f64,
+    /// The rounds since a queue has last exceeded the target.
+    pub empty_round_count: f64,
     /// The mean of each report's largest rise in delay. It does not depend on this link's own errors of rate.
     jitter: f64,
     /// The fraction by which the rate grows in a round with an empty queue, unless `get_min_growth` is more.
@@ -74,6 +86,8 @@ pub(super) struct Estimator {
     pub train_rate: f64,
     /// The rounds that reports have covered since the last restart.
     round_count: f64,
+    /// The last restart has kept a rate above the initial one.
+    is_rate_kept: bool,
     /// The latest train has passed far faster than the rate, as trains do at a policer.
     pub is_bottleneck_hidden: bool,
 }
@@ -88,10 +102,12 @@ impl Estimator {
             queue_delay,
             allowance,
             weight: 1.0,
+            empty_round_count: f64::INFINITY,
             jitter,
             growth,
             train_rate,
             round_count: 0.0,
+            is_rate_kept: false,
             is_bottleneck_hidden: false,
         }
     }
@@ -121,11 +137,24 @@ impl Estimator {
         self.growth = 1.0;
     }
 
-    pub fn restart(&mut self) {
+    /// After a pause, the rate is kept until the first train confirms or refutes it. On a new path it is not.
+    pub fn restart(&mut self, is_same_path: bool) {
         self.queue_delay = self.queue_delay.min(self.allowance);
-        self.rate = self.rate.min(self.get_initial_rate());
+        self.is_rate_kept = is_same_path && (self.get_initial_rate()..MAX_RATE).contains(&self.rate);
+        if !self.is_rate_kept {
+            self.rate = self.rate.min(self.get_initial_rate());
+        }
         (self.delivered_rate, self.growth, self.train_rate) = (self.rate / 2.0, 1.0, 0.0);
         self.round_count = 0.0;
+    }
+
+    /// What may be in flight after a restart, beside what has arrived since.
+    pub fn get_unconfirmed_window(&self) -> f64 {
+        match self.is_rate_kept {
+            _ if self.train_rate > 0.0 => f64::INFINITY,
+            true => MAX_KEPT_WINDOW,
+            false => INITIAL_WINDOW_BYTES,
+        }
     }
 
     pub fn get_rtt(&self) -> f64 {
@@ -182,6 +211,8 @@ impl Estimator {
         self.measure_path(sample, round, round_fraction);
         let rise = sample.queue_delay - std::mem::replace(&mut self.queue_delay, sample.queue_delay);
         let excess = self.queue_delay - self.allowance;
+        let standing_excess = excess - rise.max(0.0);
+        self.empty_round_count = if standing_excess > target { 0.0 } else { self.empty_round_count + round_fraction };
 
         let arrival_time = (sample.interval + rise).max(0.0);
         let average = |rate: f64, memory: f64, time: f64| (rate * memory + sample.byte_count) / (memory + time);
@@ -200,10 +231,13 @@ impl Estimator {
         }
 
         // One late report does not end a start. On a long path, neither does a kernel that holds records back.
-        let is_far_below = self.path_rtt > LONG_RTT && self.growth == 1.0 && self.train_rate > 1.5 * self.rate;
-        if (excess - rise.max(0.0) > target && !is_far_below) || self.rate > max_rate {
+        let has_headroom = |factor: f64| self.growth == 1.0 && self.train_rate > factor * self.rate;
+        let may_be_held =
+            self.path_rtt > LONG_RTT && (has_headroom(1.5) || (self.growth == 1.0 && !sample.was_backlogged));
+        let noise = if has_headroom(1.2) { (START_NOISE * self.path_rtt).min(MAX_SHARED_TARGET) } else { 0.0 };
+        if (standing_excess > target + noise && !may_be_held) || self.rate > max_rate {
             self.growth = 0.0;
-        } else if excess < target && sample.was_limited && self.rate < MAX_LEAD * self.delivered_rate {
+        } else if excess < target + noise && sample.was_limited && self.rate < MAX_LEAD * self.delivered_rate {
             self.grow_rate(sample.byte_count / round.max(self.get_rtt()), round_fraction);
         }
         if self.allowance > 0.0 && excess < target {
@@ -226,15 +260,23 @@ impl Estimator {
         self.train_rate *= 1.0 - weight;
         self.round_count += round_fraction;
         if sample.train_bytes > 0.0 {
-            let train_rate = TRAIN_MARGIN * sample.train_bytes / sample.latest_delay.max(MIN_TARGET);
+            let dispersion = sample.latest_delay.max(MIN_DISPERSION);
+            let train_rate = TRAIN_MARGIN * sample.train_bytes / dispersion;
             if self.train_rate == 0.0 && self.allowance == 0.0 {
-                self.rate = self.rate.min(train_rate);
+                // A kept rate may have queued the whole flight ahead of the train.
+                self.rate =
+                    self.rate.min(if self.is_rate_kept { sample.flight_bytes / dispersion } else { train_rate });
             }
             self.train_rate = self.train_rate.max(train_rate);
             // A start on a long path stays far below the capacity for long enough to meet random losses.
             let min_lead = MAX_LEAD.powi(if self.path_rtt > LONG_RTT { 2 } else { 1 });
             self.is_bottleneck_hidden = train_rate > min_lead * self.rate;
-            if self.is_bottleneck_hidden && self.path_rtt > LONG_RTT && self.round_count < START_ROUND_COUNT {
+            // After a move, the previous link's last records delay the first trains.
+            let is_vacant = train_rate > 2.0 * self.rate && sample.queue_delay < self.get_target();
+            if (self.is_bottleneck_hidden || is_vacant)
+                && self.path_rtt > LONG_RTT
+                && self.round_count < START_ROUND_COUNT
+            {
                 self.resume();
                 self.start_probing();
             }
@@ -243,6 +285,9 @@ impl Estimator {
 
     /// As in TCP, growth follows the bytes that arrive, so it stops when they do.
     fn grow_rate(&mut self, reported_rate: f64, round_fraction: f64) {
+        if self.is_rate_kept && self.train_rate == 0.0 && self.is_probing() && self.round_count < RATE_MEMORY {
+            return;
+        }
         let headroom = if !self.is_probing() || self.train_rate == 0.0 {
             MAX_RATE
         } else if self.path_rtt > LONG_RTT
@@ -252,10 +297,13 @@ impl Estimator {
             self.growth = self.growth.min(MAX_UNCHECKED_GROWTH);
             MAX_RATE
         } else {
-            self.train_rate - self.rate
+            // Other links may be starting too, so a round takes only a part of the headroom.
+            (self.train_rate - self.rate) * round_fraction
         };
         self.growth = self.get_min_growth().max(if headroom > 0.0 { self.growth } else { 0.0 });
-        self.rate += (self.growth * reported_rate).min(headroom.max(MIN_GROWTH * reported_rate));
+        let is_far_below = self.growth == 1.0 && self.allowance == 0.0 && self.train_rate > FAR_HEADROOM * self.rate;
+        let gain = if is_far_below { 2.0 } else { self.growth };
+        self.rate += (gain * reported_rate).min(headroom.max(MIN_GROWTH * reported_rate));
         self.growth = (self.growth * round_fraction.exp2()).min(1.0);
     }
 }
@@ -273,6 +321,7 @@ mod tests {
             queue_delay: 0.0,
             latest_delay: dispersion,
             train_bytes: 2.0 * PACKET,
+            flight_bytes: 3.0 * PACKET,
             max_rise: Some(dispersion),
             interval: RTT,
             byte_count: estimator.rate * RTT,
@@ -285,7 +334,7 @@ mod tests {
     #[test]
     fn a_delayed_first_train_does_not_end_the_start_on_a_long_path() {
         let mut estimator = Estimator::new(RTT);
-        estimator.restart();
+        estimator.restart(true);
         record_round(&mut estimator, 0.3);
         assert!(estimator.rate < 25e3, "rate = {}", estimator.rate);
         (0..4).for_each(|_| record_round(&mut estimator, 0.0005));

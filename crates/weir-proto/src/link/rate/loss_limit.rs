@@ -1,8 +1,9 @@
 //! Limits the rate where congestion shows as loss and not as delay: at a policer, or in a queue of a few packets.
 //!
-//! Counting losses cannot tell those from a radio's, so the link experiments. It caps its rate a little below what has
-//! been delivered. If the losses stop, and return when the cap has risen, each cap is held for longer. If they go on,
-//! they are random: the cap is lifted, and only a far higher loss rate starts another experiment.
+//! Losses are a radio's while a queue or the application limits the rate. Counting the others cannot tell their cause,
+//! so the link experiments. It caps its rate a little below what has been delivered. If the losses stop, and return when
+//! the cap has risen, each cap is held for longer. If they go on, they are random: the cap is lifted, and only a far
+//! higher loss rate starts another experiment.
 
 use super::{CAP_LEAD, PACKET, SentRecord};
 use crate::Instant;
@@ -17,8 +18,14 @@ const MAX_HOLD_TIME: f64 = 24.0;
 const CONFIRMATION_PACKETS: f64 = 250.0;
 /// Loss rates are averaged over about this many packets.
 const MEMORY_PACKETS: f64 = 10000.0;
-/// Where trains show no bottleneck, two losses within a hold time start an experiment. Elsewhere it takes this many
-/// losses more than this many times the rate of random loss explains, or half as many after a cap that had no loss.
+/// This many lost packets beyond `MAX_RANDOM_RATE` always start an experiment. If a queue or the application limits the
+/// rate, they must be spread over more than three losses or exceed `MAX_BURST_SIZE`, since a radio loses bursts too.
+const OVERLOAD_SIZE: f64 = 12.0;
+const MAX_BURST_SIZE: f64 = 30.0;
+const MAX_RANDOM_RATE: f64 = 0.1;
+/// Without the kernels' counts, two losses within a hold time start an experiment where trains show no bottleneck.
+/// Otherwise it takes this many losses more than this many times the rate of random loss explains, or half as many after
+/// a cap that had no loss.
 const CLUSTER_SIZE: f64 = 3.5;
 const MIN_RANDOM_RATE: f64 = 0.005;
 
@@ -59,6 +66,10 @@ pub(super) struct LossLimit {
     /// Recent losses beyond what random loss explains.
     excess_count: f64,
     last_lost: SentRecord,
+    /// The packets that have been lost since then, if the kernels report them.
+    recent_count: Option<f64>,
+    /// Recent lost packets beyond `MAX_RANDOM_RATE`.
+    overload_count: f64,
 }
 
 impl LossLimit {
@@ -73,11 +84,6 @@ impl LossLimit {
 
     pub fn lift_cap(&mut self) {
         self.cap = None;
-    }
-
-    /// Whether there is a cap, and the records that it took for lost have arrived.
-    pub fn has_recovered_cap(&self) -> bool {
-        self.cap.is_some_and(|cap| cap.recovered_at != Instant::NEVER)
     }
 
     /// All records have arrived that were sent before `complete_until`.
@@ -102,6 +108,11 @@ impl LossLimit {
         if self.has_random_loss() { 4.0 * mean_gap } else { CONFIRMATION_PACKETS.min(2.0 * mean_gap) }
     }
 
+    /// A kernel has found that `packet_count` more packets are lost.
+    pub fn count_lost_packets(&mut self, packet_count: u32) {
+        *self.recent_count.get_or_insert(0.0) += f64::from(packet_count);
+    }
+
     pub fn count_loss(&mut self) {
         self.loss_count += 1.0;
     }
@@ -115,6 +126,15 @@ impl LossLimit {
         }
         let byte_count = record.end_offset.saturating_sub(self.last_lost.end_offset) as f64;
         self.last_lost = *record;
+        let lost_count = self.recent_count.as_mut().map(std::mem::take);
+        let overload_count = lost_count.unwrap_or(0.0) - MAX_RANDOM_RATE * byte_count / PACKET;
+        let max_count = if record.was_limited_otherwise && overload_count < MAX_BURST_SIZE {
+            OVERLOAD_SIZE / 3.0
+        } else {
+            f64::INFINITY
+        };
+        self.overload_count = (self.overload_count.min(OVERLOAD_SIZE) + overload_count.min(max_count)).max(0.0);
+        let is_overloaded = self.overload_count > OVERLOAD_SIZE;
         let explained_count = CLUSTER_SIZE * self.random_rate.max(MIN_RANDOM_RATE) * byte_count / PACKET;
         self.excess_count = (self.excess_count - explained_count).max(0.0) + 1.0;
 
@@ -124,10 +144,17 @@ impl LossLimit {
         let unrefuted = self.cap.filter(|_| !self.has_random_loss());
         let cluster_size = if unrefuted.is_some() { CLUSTER_SIZE / 2.0 } else { CLUSTER_SIZE };
         let earlier = self.cap.filter(is_active);
-        let is_policer_likely =
-            record.was_bottleneck_hidden && interval < min_hold_time && self.unexplained_count < CLUSTER_SIZE;
+        let is_policer_likely = lost_count.is_none()
+            && record.was_bottleneck_hidden
+            && interval < min_hold_time
+            && self.unexplained_count < CLUSTER_SIZE;
         self.unexplained_count += f64::from(!record.was_bottleneck_hidden);
         let hold_time = match earlier {
+            // The limit has fallen.
+            Some(cap) if is_overloaded && cap.get_rate(record.sent_at) < self.sustained_rate => {
+                self.sustained_rate = 0.0;
+                min_hold_time
+            }
             Some(cap) if cap.get_rate(record.sent_at) < self.sustained_rate => {
                 // A confirmed cap gets another try, since other traffic may have taken a part of the policer's rate.
                 self.sustained_rate = 0.0;
@@ -140,7 +167,12 @@ impl LossLimit {
                 cap.get_next_hold_time()
             }
             Some(cap) => cap.hold_time,
-            None if is_policer_likely || self.excess_count >= cluster_size => {
+            // Without counts, nothing would notice a policer whose recoveries look like a queue.
+            None if record.was_limited_otherwise && !is_overloaded && lost_count.is_some() => {
+                self.excess_count = 0.0;
+                return false;
+            }
+            None if is_policer_likely || is_overloaded || self.excess_count >= cluster_size => {
                 self.sustained_rate = 0.0;
                 unrefuted
                     .filter(|_| !record.was_bottleneck_hidden)

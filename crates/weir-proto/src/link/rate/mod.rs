@@ -1,8 +1,8 @@
 //! Paces a link's records so that the queue at the bottleneck stays short.
 //!
 //! The peer reports the one-way delay of the records themselves. From those the controller estimates its share of the
-//! bottleneck, and sends at that rate, corrected by the queue that it predicts for the present. It asks the kernel
-//! nothing, so it behaves the same on every system, through a proxy and in the simulator.
+//! bottleneck, and sends at that rate, corrected by the queue that it predicts for the present. It needs nothing
+//! from the kernel, so it works on every system and through a proxy.
 //!
 //! `journal/congestion-control.md` has the measurements. Times are in seconds and rates in bytes per second.
 
@@ -36,7 +36,7 @@ pub(super) const MIN_SAMPLE_SIZE: usize = PACKET_SIZE - CELL_SIZE;
 const PACKET: f64 = PACKET_SIZE as f64;
 /// TCP's, in packets.
 pub(super) const INITIAL_WINDOW: f64 = 10.0;
-const INITIAL_WINDOW_BYTES: f64 = INITIAL_WINDOW * PACKET;
+pub(super) const INITIAL_WINDOW_BYTES: f64 = INITIAL_WINDOW * PACKET;
 const MIN_RATE: f64 = 3.0 * PACKET;
 
 const REPORTS_PER_ROUND: f64 = 5.0;
@@ -44,6 +44,10 @@ const REPORTS_PER_ROUND: f64 = 5.0;
 const UNLIMITED_REPORT_ROUNDS: f64 = 8.0;
 /// The estimated rate stays within this many times a cap that losses have set.
 const CAP_LEAD: f64 = 1.5;
+/// A link whose queue has exceeded the target within this many rounds is limited by that queue.
+const QUEUE_MEMORY: f64 = 15.0;
+/// A rise in delay by this part of a round from one report to the next is a step.
+const MIN_STEP: f64 = 0.125;
 /// A link that reaches this part of its shares of a port without a queue of its own follows the port's rate.
 const FOLLOW_FRACTION: f64 = 0.9;
 /// A link of unknown capacity sends this many packets at once, unless its path is long and therefore likely to be slow.
@@ -74,6 +78,8 @@ pub(super) struct SentRecord {
     underuse_count: u32,
     sending_rate: f32,
     was_bottleneck_hidden: bool,
+    /// A queue or the application limited the rate, so the record's loss is no evidence of a policer.
+    was_limited_otherwise: bool,
 }
 
 impl SentRecord {
@@ -88,7 +94,10 @@ pub(super) struct RateController {
     baseline: Baseline,
     estimator: Estimator,
     loss_limit: LossLimit,
-    has_reverted_cap: bool,
+    /// The last report has shown a step of delay that has been ignored.
+    is_step_pending: bool,
+    /// The backlog is longer than a reply or a frame.
+    is_transfer: bool,
     pacer: Pacer,
     window: f64,
     /// The pacing rate without the limits of losses and of the port.
@@ -115,7 +124,8 @@ impl RateController {
             baseline: Baseline::default(),
             estimator: Estimator::new(rtt.as_secs_f64()),
             loss_limit: LossLimit::default(),
-            has_reverted_cap: false,
+            is_step_pending: false,
+            is_transfer: false,
             pacer: Pacer::new(),
             window: INITIAL_WINDOW_BYTES,
             own_rate: MIN_RATE,
@@ -194,6 +204,11 @@ impl RateController {
         self.pacer.get_batch_size()
     }
 
+    /// Whether bursts are long because a CPU at either end is busy.
+    pub fn is_cpu_busy(&self) -> bool {
+        self.pacer.coarse_burst.get_slack() > 0.0
+    }
+
     pub fn is_in_coarse_burst(&self, now: Instant) -> bool {
         self.pacer.is_in_coarse_burst(now)
     }
@@ -208,7 +223,11 @@ impl RateController {
         if !is_blocked && (has_paused || (self.is_idle(now) && !(has_backlog && self.is_port_limited()))) {
             self.resume(now);
         }
-        let Some((size, ends_burst)) = self.pacer.poll_record(now).filter(|_| !is_blocked) else {
+        let Some((size, ends_burst)) = self
+            .pacer
+            .poll_record(now, self.last_sent.end_offset == self.last_requested.end_offset)
+            .filter(|_| !is_blocked)
+        else {
             self.limited_at = now;
             return None;
         };
@@ -237,11 +256,11 @@ impl RateController {
         }
         self.estimator.resume();
         self.baseline.record_pause(self.estimator.path_rtt);
-        // After a long pause the path may have changed, and the kernel starts from its initial window too.
+        // After a long pause the path may have changed.
         if self.is_idle(now) {
             self.start_offset = self.last_reported.end_offset;
             self.baseline.restart(now);
-            self.estimator.restart();
+            self.estimator.restart(true);
         }
         self.last_sent.sent_at = now;
         self.set_limits(now, self.estimator.rate);
@@ -261,6 +280,7 @@ impl RateController {
             underuse_count: self.underuse_count,
             sending_rate: self.pacer.rate().min(window_rate.max(estimator.delivered_rate)) as f32,
             was_bottleneck_hidden: estimator.is_bottleneck_hidden,
+            was_limited_otherwise: estimator.empty_round_count < QUEUE_MEMORY || !self.is_transfer,
         };
         if is_report_requested {
             self.last_requested = self.last_sent;
@@ -281,6 +301,7 @@ impl RateController {
 
     /// `weight` is the number of clients that wait. It raises the queue's target only if `is_transfer`.
     pub fn set_weight(&mut self, now: Instant, weight: f64, is_transfer: bool) {
+        self.is_transfer = is_transfer;
         self.estimator.weight = if is_transfer { weight } else { 1.0 };
         if std::mem::replace(&mut self.share_count, weight) != weight && self.is_port_limited() {
             self.set_limits(now, self.own_rate);
@@ -339,6 +360,11 @@ impl RateController {
         self.pacer.get_ready_time().max(self.baseline.drain_end())
     }
 
+    /// A kernel has found that `packet_count` more packets are lost.
+    pub fn count_lost_packets(&mut self, packet_count: u32) {
+        self.loss_limit.count_lost_packets(packet_count);
+    }
+
     pub fn record_loss(&mut self, now: Instant, record: &SentRecord) {
         // A keepalive has no offset or sending rate to estimate a limit from.
         if record.size == 0 {
@@ -360,21 +386,6 @@ impl RateController {
         tracing::trace!(event = "loss", ?record, limit = ?self.loss_limit);
     }
 
-    /// A TCP proxy hides a real policer's losses from the kernel. So a link reverts only one cap, and only on a long path,
-    /// where a spurious one lasts for tens of seconds.
-    pub fn may_revert_cap(&self) -> bool {
-        !self.has_reverted_cap && self.is_path_long() && self.loss_limit.has_recovered_cap()
-    }
-
-    /// The kernel has retransmitted nothing, so the records that have set a cap and have since arrived may only have been late.
-    pub fn revert_spurious_cap(&mut self) {
-        if self.may_revert_cap() {
-            (self.loss_limit, self.has_reverted_cap) = (LossLimit::default(), true);
-            self.estimator.start_probing();
-            tracing::trace!(event = "cap_reverted");
-        }
-    }
-
     /// Called before [`Self::handle_report`], with the higher `cpu_use` of the two ends.
     pub fn adapt_burst(&mut self, cpu_use: CpuUse, record: &SentRecord, delays: Delays) {
         // A policer drops the end of a long burst, and a port's controller takes the bursts of its links for a queue.
@@ -392,8 +403,8 @@ impl RateController {
         self.loss_limit.record_delivery(now, byte_count as f64, complete_until);
     }
 
-    /// `record` is the newest that the report adds.
-    pub fn handle_report(&mut self, now: Instant, record: &SentRecord, delays: Option<Delays>) {
+    /// `record` is the newest that the report adds. `may_be_held` if its kernel's window was full or in recovery.
+    pub fn handle_report(&mut self, now: Instant, record: &SentRecord, delays: Option<Delays>, may_be_held: bool) {
         if record.end_offset <= self.last_reported.end_offset {
             return;
         }
@@ -404,14 +415,18 @@ impl RateController {
                 // On a narrow link, the session's own traffic can queue that much in both directions.
                 if self.estimator.get_capacity() > 6.0 * MIN_RATE && self.baseline.detect_longer_path(rtt, delays) {
                     self.estimator.path_rtt = rtt;
-                    self.estimator.restart();
+                    self.estimator.restart(false);
                 }
                 self.baseline.record_report(now, record, delays, in_flight_bytes, &self.estimator) - self.get_slack()
             }
             // The RTT includes the other direction's queue, so it can only show that this one has become shorter.
             None => self.estimator.queue_delay.min(rtt - self.estimator.path_rtt),
         };
-        let delay = delay.max(0.0);
+        // A step of delay that a kernel may have caused counts once the next report confirms it.
+        let is_step = may_be_held && delay > self.estimator.queue_delay + MIN_STEP * self.estimator.get_round();
+        self.is_step_pending = is_step && !self.is_step_pending;
+        let (delay, delays) =
+            if self.is_step_pending { (self.estimator.queue_delay, None) } else { (delay.max(0.0), delays) };
         if self.is_competing() {
             self.loss_limit.lift_cap();
         }
@@ -420,10 +435,11 @@ impl RateController {
             rtt,
             queue_delay: delay,
             latest_delay: delay + delays.map_or(0.0, |it| f64::from(it.latest_above_min) * 1e-6),
-            max_rise: delays.map(|it| f64::from(it.max_rise) * 1e-6),
+            max_rise: delays.filter(|_| !may_be_held).map(|it| f64::from(it.max_rise) * 1e-6),
             interval: (record.sent_at - previous.sent_at).as_secs_f64(),
             byte_count: (record.end_offset - previous.end_offset) as f64,
             train_bytes: if delays.is_some() { record.train_bytes.into() } else { 0.0 },
+            flight_bytes: record.end_offset.saturating_sub(self.start_offset) as f64,
             was_backlogged: record.underuse_count == previous.underuse_count,
             was_limited: (record.sent_at - self.limited_at).as_secs_f64() < self.estimator.get_round(),
         };
@@ -462,48 +478,13 @@ impl RateController {
         let feedback_delay = estimator.path_rtt + 1.5 * estimator.get_round() / REPORTS_PER_ROUND;
         self.window = estimator.rate.min(max_rate) * (feedback_delay + queue_delay) + PACKET + self.pacer.get_sizes().1;
         let delivered_bytes = (self.last_reported.end_offset - self.start_offset) as f64;
-        self.window = self.window.min(self.initial_window + delivered_bytes);
+        self.window = self.window.min(self.initial_window.min(estimator.get_unconfirmed_window()) + delivered_bytes);
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    /// Records two losses after `now` that set a cap, and returns the time of the second.
-    fn record_policer_losses(controller: &mut RateController, mut now: Instant) -> Instant {
-        for end_offset in [50_000, 100_000] {
-            now = now + Duration::from_millis(500);
-            let mut record = SentRecord { sent_at: now, end_offset, size: 1000, ..SentRecord::default() };
-            (record.sending_rate, record.was_bottleneck_hidden) = (5e5, true);
-            controller.record_loss(now, &record);
-        }
-        now
-    }
-
-    #[test]
-    fn a_spurious_cap_is_reverted_only_after_the_late_records_have_arrived() {
-        let mut controller = RateController::new(Duration::from_millis(700));
-        let now = record_policer_losses(&mut controller, Instant::ZERO);
-        controller.revert_spurious_cap();
-        assert!(controller.is_capped(now));
-        controller.record_delivery(now, 100_000, now);
-        controller.revert_spurious_cap();
-        assert!(!controller.is_capped(now) && controller.estimator.is_probing());
-    }
-
-    #[test]
-    fn only_the_first_cap_on_a_long_path_is_reverted() {
-        for (rtt_ms, expected_caps) in [(80, [true, true]), (700, [false, true])] {
-            let (mut controller, mut now) = (RateController::new(Duration::from_millis(rtt_ms)), Instant::ZERO);
-            for is_cap_expected in expected_caps {
-                now = record_policer_losses(&mut controller, now);
-                controller.record_delivery(now, 100_000, now);
-                controller.revert_spurious_cap();
-                assert_eq!(controller.is_capped(now), is_cap_expected, "rtt_ms = {rtt_ms}");
-            }
-        }
-    }
 
     #[test]
     fn a_lost_keepalive_does_not_change_the_loss_cap() {

@@ -14,6 +14,8 @@ struct Burst {
     sent_at: Instant,
     byte_count: usize,
     train_bytes: usize,
+    /// The single packet that has preceded the burst's full records, or 0.
+    lead_bytes: usize,
 }
 
 #[derive(Debug)]
@@ -88,10 +90,17 @@ impl Pacer {
     }
 
     /// Returns the size of the record that may be sent now, and whether it ends its burst.
-    pub fn poll_record(&mut self, now: Instant) -> Option<(f64, bool)> {
+    ///
+    /// The delay of a long record includes its serialization. So each report and each train starts with a single
+    /// packet, which measures the queue, and against which the rest of the burst shows the capacity.
+    pub fn poll_record(&mut self, now: Instant, starts_report: bool) -> Option<(f64, bool)> {
         let ((record_size, burst_size), burst_bytes) = (self.get_sizes(), self.count_burst_bytes(now));
-        // A single packet measures the base delay, against which the rest of the burst shows the capacity.
-        let record_size = if self.is_resuming() && burst_bytes == 0.0 { PACKET } else { record_size };
+        let is_measured = (starts_report || self.train_length > 1.0) && self.coarse_burst.get_slack() == 0.0;
+        if burst_bytes == 0.0 && record_size > PACKET && (is_measured || self.is_resuming()) {
+            return (self.bucket.refill(now) > 0).then_some((PACKET, false));
+        }
+        let has_lead = burst_bytes > 0.0 && self.burst.lead_bytes > 0;
+        let burst_size = burst_size + if has_lead { PACKET } else { 0.0 };
         let is_in_burst = burst_bytes > 0.0 && burst_bytes + record_size <= burst_size;
         (self.bucket.refill(now) > 0 || is_in_burst)
             .then_some((record_size, burst_bytes + 2.0 * record_size > burst_size))
@@ -101,7 +110,8 @@ impl Pacer {
     /// interactive bytes, which cross the same bottleneck, but never more than the record's own.
     pub fn record_sent(&mut self, now: Instant, byte_count: usize) -> (usize, usize) {
         if now != self.burst.sent_at {
-            self.burst = Burst { sent_at: now, ..Burst::default() };
+            let is_lead = byte_count <= PACKET_SIZE && self.get_sizes().0 > PACKET;
+            self.burst = Burst { sent_at: now, lead_bytes: if is_lead { byte_count } else { 0 }, ..Burst::default() };
         }
         if self.burst.byte_count.min(byte_count) > MIN_SAMPLE_SIZE {
             self.burst.train_bytes += byte_count;

@@ -13,9 +13,9 @@ use weir_directory::{Directory, Name, Role, SignedHead, VerifyingKey};
 pub(super) use self::deferral::{Deferral, MAX_DEFERRED_COUNT};
 use self::timers::COARSE_TIMER_STEP;
 use super::{
-    BandwidthPool, BulkLimit, Connection, Incoming, Link, LinkId, LinkOptions, OutgoingGossip, Peer, UpdateSender,
-    UpdateSlot, WaitCounts, accounts::Accounts, cpu_load::CpuMonitor, credit::TurnQueue, gossip_buffer::GossipMemory,
-    rate::Port, receive::Failure,
+    BandwidthPool, BulkLimit, Connection, Incoming, KernelState, Link, LinkId, LinkOptions, OutgoingGossip, Peer,
+    UpdateSender, UpdateSlot, WaitCounts, accounts::Accounts, cpu_load::CpuMonitor, credit::TurnQueue,
+    gossip_buffer::GossipMemory, rate::Port, receive::Failure,
 };
 use crate::{
     Instant,
@@ -252,9 +252,17 @@ impl<T: Copy> LinkTable<T> {
         self.remove_link(id, CloseReason::Unavailable { retry_after_ms }, true);
     }
 
-    /// Whether the link has a cap on its rate that [`Self::record_segments`] could refute.
-    pub fn needs_segment_counts(&self, id: LinkId) -> bool {
-        self.links.get(id).is_some_and(|link| link.bulk.may_revert_cap() && !link.segment_loss.has_loss())
+    /// The driver calls it for each [`Action::Transmit`], before it writes. `get_state` is rarely called, and returns `None`
+    /// on a system without such a query.
+    pub fn update_kernel_states(
+        &mut self,
+        now: Instant,
+        id: LinkId,
+        get_state: impl FnMut(Connection) -> Option<KernelState>,
+    ) {
+        if let Some(link) = self.links.get_mut(id) {
+            link.bulk.update_kernel_states(now, get_state);
+        }
     }
 
     /// The driver reports the TCP segments of all of the link's connections. `lost_count` is negative if earlier
@@ -262,9 +270,6 @@ impl<T: Copy> LinkTable<T> {
     pub fn record_segments(&mut self, id: LinkId, sent_count: u32, lost_count: i32) {
         if let Some(link) = self.links.get_mut(id) {
             link.segment_loss.record_segments(sent_count, lost_count);
-            if link.segment_loss.is_lossless() {
-                link.bulk.revert_spurious_cap();
-            }
         }
     }
 

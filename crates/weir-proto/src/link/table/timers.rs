@@ -106,7 +106,10 @@ impl<T: Copy> LinkTable<T> {
         if link.is_silent() && now - link.liveness.estimate_failure_time() >= link.silence_grace {
             return self.remove_link(id, CloseReason::Silent, false);
         }
-        if now >= link.housekeeping_at {
+        // A link that has become active must not wait out an idle one's interval before it probes for lost credit.
+        let has_woken = link.liveness.heartbeat_interval <= IDLE_HOUSEKEEPING_INTERVAL
+            && link.housekeeping_at > now + HOUSEKEEPING_INTERVAL;
+        if now >= link.housekeeping_at || has_woken {
             link.receiver.is_saturated = self.cpu.is_any_saturated(now);
             link.do_housekeeping(now);
             link.bulk.do_housekeeping(now);

@@ -1,6 +1,8 @@
 //! Checks each property of rate control over many drawn links, none of which its constants were fitted to.
 //! The limits are well outside what single links show, so that a failure means a defect and not a seed.
 
+mod kept_rate;
+
 use std::{ops::Range, time::Duration};
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
@@ -121,21 +123,44 @@ fn a_short_reply_on_a_new_or_idle_link_does_not_wait_for_the_pacer() -> TestResu
     Ok(())
 }
 
-#[test]
-fn random_loss_is_not_taken_for_congestion() {
-    let results = run_trials(|trial, rng| trial.downlink.loss = rng.random_range(0.003..0.02));
-    check_values(&results, |it| it.utilization, 0.85..1.01, 0.65..1.01);
+fn check_random_loss(opaque_kernels: bool) {
+    let results = run_trials(|trial, rng| {
+        (trial.downlink.loss, trial.opaque_kernels) = (rng.random_range(0.003..0.02), opaque_kernels);
+    });
+    let (min_median, min_value) = if opaque_kernels { (0.85, 0.65) } else { (0.9, 0.8) };
+    check_values(&results, |it| it.utilization, min_median..1.01, min_value..1.01);
     check_values(&results, get_added_median_ms, 0.0..15.0, 0.0..40.0);
 }
 
 #[test]
-fn a_policer_is_found_and_rarely_exceeded() {
-    let results =
-        run_trials(|trial, rng| trial.downlink = trial.downlink.with_policer(rng.random_range(30_000..150_000)));
+fn random_loss_is_not_taken_for_congestion() {
+    check_random_loss(false);
+}
+
+#[test]
+fn random_loss_is_not_taken_for_congestion_without_the_kernels_counts() {
+    check_random_loss(true);
+}
+
+fn check_policer(opaque_kernels: bool) {
+    let results = run_trials(|trial, rng| {
+        trial.downlink = trial.downlink.with_policer(rng.random_range(30_000..150_000));
+        trial.opaque_kernels = opaque_kernels;
+    });
     check_values(&results, |it| it.drop_rate, 0.0..0.015, 0.0..0.055);
     check_values(&results, |it| it.utilization, 0.85..1.01, 0.7..1.02);
     // About one link in 100 shows failover-57.
     assert!(results.iter().filter(|it| it.drop_rate >= 0.04).count() <= 1, "several links drop 4%");
+}
+
+#[test]
+fn a_policer_is_found_and_rarely_exceeded() {
+    check_policer(false);
+}
+
+#[test]
+fn a_policer_is_found_without_the_kernels_counts() {
+    check_policer(true);
 }
 
 #[test]
@@ -230,8 +255,9 @@ fn jitter_does_not_end_the_growth_on_a_long_path() -> TestResult {
     Ok(())
 }
 
-/// Degrades the entry relay 12 s into a download at an RTT of 700 ms, and returns the reasons of the session's moves.
-fn list_long_path_moves(seed: u64, degradation: Degradation) -> Result<Vec<&'static str>, weir_sim::Failure> {
+/// Degrades the entry relay 12 s into a download at an RTT of 700 ms. Returns the reasons of the session's moves, and the
+/// goodput's share of the link in the last 10 s.
+fn list_long_path_moves(seed: u64, degradation: Degradation) -> Result<(Vec<&'static str>, f64), weir_sim::Failure> {
     let (mut simulation, client) = start_simulation(create_topology(6), seed)?;
     simulation.expectation = Expectation::Safety;
     simulation.steps_per_conservation_check = 10_000;
@@ -239,15 +265,18 @@ fn list_long_path_moves(seed: u64, degradation: Degradation) -> Result<Vec<&'sta
     let keystrokes = simulation.add_stream(StreamPlan::keystrokes(client, 0, seconds(100), 2));
     simulation.run_for(seconds(20))?;
     simulation.schedule_fault(seconds(12), Fault::Degrade(simulation.get_path(keystrokes).unwrap()[0], degradation));
-    simulation.add_stream(StreamPlan::download(client, 0, 1 << 40));
-    simulation.run_for(seconds(36))?;
-    Ok(simulation.get_client(client).unwrap().collect_subflow_statistics().move_counts.into_keys().collect())
+    let download = simulation.add_stream(StreamPlan::download(client, 0, 1 << 40));
+    simulation.run_for(seconds(26))?;
+    let earlier_bytes = simulation.get_stream(download).count_read_bytes();
+    simulation.run_for(seconds(10))?;
+    let reasons = simulation.get_client(client).unwrap().collect_subflow_statistics().move_counts.into_keys().collect();
+    Ok((reasons, (simulation.get_stream(download).count_read_bytes() - earlier_bytes) as f64 / 25e6))
 }
 
 #[test]
 fn a_download_on_a_long_path_is_not_moved_for_a_small_extra_delay() -> TestResult {
     for seed in 0..2 {
-        let reasons = list_long_path_moves(seed, Degradation::Delay(millis(50)))?;
+        let (reasons, _) = list_long_path_moves(seed, Degradation::Delay(millis(50)))?;
         assert!(reasons.is_empty(), "seed {seed}: {reasons:?}");
     }
     Ok(())
@@ -257,7 +286,10 @@ fn a_download_on_a_long_path_is_not_moved_for_a_small_extra_delay() -> TestResul
 fn a_download_on_a_long_path_leaves_a_lossy_narrow_or_much_slower_relay() -> TestResult {
     let low_rate = Degradation::Rate { bits_per_second: 1_000_000 };
     for degradation in [Degradation::Loss { percent: 2 }, low_rate, Degradation::Delay(millis(300))] {
-        assert!(!list_long_path_moves(0, degradation)?.is_empty(), "{degradation:?}");
+        let (reasons, goodput_share) = list_long_path_moves(0, degradation)?;
+        // BBR connections can keep the rate despite the loss.
+        let is_unharmed = matches!(degradation, Degradation::Loss { .. }) && goodput_share > 0.5;
+        assert!(!reasons.is_empty() || is_unharmed, "{degradation:?}: {goodput_share}");
     }
     Ok(())
 }
