@@ -10,6 +10,9 @@ use weir_proto::budget::Reservation;
 
 /// A burst that the path carries within this time loses nothing.
 const MAX_AGE: Duration = Duration::from_millis(50);
+/// A queue that has not been empty for `OVERLOAD_TIME` holds no burst, and a long wait in it saves no datagram.
+const MAX_OVERLOAD_AGE: Duration = Duration::from_millis(20);
+const OVERLOAD_TIME: Duration = Duration::from_millis(200);
 const BACKLOG_TIME: Duration = Duration::from_millis(10);
 const MIN_BACKLOG_SIZE: usize = 2 << 10;
 /// What a flow may hold whatever the budget.
@@ -27,6 +30,8 @@ pub(super) struct SendQueue {
     /// The part of the first frame that the stream has taken, if it has begun. Such a frame must be completed.
     taken_size: Option<usize>,
     cost: usize,
+    /// When the queue last became non-empty.
+    filled_at: Option<Instant>,
     /// The cost beyond `MIN_CAPACITY`. Before the flow has a budget, it holds up to one datagram of any size.
     pub reservation: Option<Reservation>,
     /// The stream's unsent bytes.
@@ -44,6 +49,7 @@ impl SendQueue {
     }
 
     pub fn push_frame(&mut self, now: Instant, frame: Vec<u8>) {
+        self.filled_at = self.filled_at.filter(|_| !self.frames.is_empty()).or(Some(now));
         self.cost += frame.len() + FRAME_OVERHEAD;
         self.frames.push_back((now, frame));
         while !self.reserve_memory() && self.drop_oldest_if(|_| true) {}
@@ -76,8 +82,11 @@ impl SendQueue {
         (self.sent_average, self.backlog_size) = (Some((average * weight + sent_size, now)), backlog_size);
         if is_open && !std::mem::replace(&mut self.is_open, true) {
             self.frames.iter_mut().for_each(|(time, _)| *time = now);
+            self.filled_at = Some(now);
         }
-        while self.is_open && self.drop_oldest_if(|time| now - time > MAX_AGE) {}
+        let max_age =
+            if self.filled_at.is_some_and(|it| now - it > OVERLOAD_TIME) { MAX_OVERLOAD_AGE } else { MAX_AGE };
+        while self.is_open && self.drop_oldest_if(|time| now - time > max_age) {}
         self.reserve_memory();
     }
 
@@ -160,7 +169,7 @@ mod tests {
         for (rate, load) in [125, 1250, 12_500].into_iter().flat_map(|rate| [0.8, 2.0, 10.0].map(|load| (rate, load))) {
             let (path_use, max_wait) = simulate_flow(rate, load);
             assert!(path_use > 0.99 * load.min(1.0), "{rate} {load}: {path_use}");
-            assert!(max_wait <= Duration::from_millis(if load < 1.0 { 10 } else { 80 }), "{rate} {load}: {max_wait:?}");
+            assert!(max_wait <= Duration::from_millis(if load < 1.0 { 10 } else { 50 }), "{rate} {load}: {max_wait:?}");
         }
     }
 

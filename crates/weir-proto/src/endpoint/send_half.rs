@@ -17,6 +17,8 @@ const SHORT_SIZE: u64 = 104 << 10;
 /// A stream without a backlog earns this many bytes per second on the short lane. A faster one is a transfer, whose
 /// backlog waits in its application.
 const SHORT_RATE: f64 = 1e6;
+/// Such a stream may still hold a frame, or the datagrams that a flow keeps ready.
+const MAX_SPARSE_BACKLOG: usize = 16 << 10;
 /// How often a stream may return to a lane of higher priority before the far end has confirmed the latest return. Each
 /// can leave a gap at the receiver, as can the two changes to lower priority that may follow it.
 const MAX_LANE_RETURN_COUNT: usize = 16;
@@ -136,7 +138,7 @@ impl SendHalf {
         // A stream whose far application has everything is starting a new reply or request.
         if self.is_confirmed() {
             self.short_end = end + SHORT_SIZE;
-        } else if !self.has_paced_backlog() {
+        } else if self.count_unassigned_bytes() <= MAX_SPARSE_BACKLOG {
             let earned_size = (idle_time.as_secs_f64() * SHORT_RATE).min(2.0 * SHORT_SIZE as f64) as u64;
             // The debt keeps a fast transfer from changing lanes at every write.
             let short_end = (self.short_end.max(end.saturating_sub(SHORT_SIZE)) + earned_size).min(end + SHORT_SIZE);

@@ -7,6 +7,7 @@
 mod breaks;
 mod channel;
 mod control;
+mod datagram_limit;
 mod lanes;
 mod lifecycle;
 mod path_load;

@@ -241,6 +241,9 @@ impl Engine {
             if !stream.write_data(lane, sender, max_end) {
                 return;
             }
+            if stream.is_flow() {
+                window.datagram_limit.end_offset = sender.end();
+            }
             if avoids_bulk {
                 stream.send.extend_short_range(max_size);
             } else if lane == Lane::Short && scheduler.len() > 1 {

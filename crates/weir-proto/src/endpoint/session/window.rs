@@ -6,6 +6,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
+use super::datagram_limit::DatagramLimit;
 use crate::Instant;
 
 /// Covers a 100 KB reply while `REQUEST_INTERVAL` earlier bytes are unacknowledged.
@@ -39,6 +40,7 @@ struct Request {
 #[derive(Debug)]
 pub(super) struct Window {
     size: u64,
+    pub datagram_limit: DatagramLimit,
     /// The offset in the last request.
     requested: u64,
     requests: VecDeque<Request>,
@@ -58,6 +60,7 @@ impl Default for Window {
     fn default() -> Self {
         Self {
             size: MIN_SIZE,
+            datagram_limit: DatagramLimit::default(),
             requested: 0,
             requests: VecDeque::new(),
             limited_at: Instant::ZERO,
@@ -76,7 +79,7 @@ fn get_target_delay(rtt: Duration) -> Duration {
 impl Window {
     /// A window that has shrunk below the bytes since the last request lets more through, to carry a request.
     pub fn is_full(&self, in_flight: u64) -> bool {
-        in_flight >= self.size && !self.requests.is_empty()
+        in_flight >= self.size.min(self.datagram_limit.get_size()) && !self.requests.is_empty()
     }
 
     /// Times how long the log, which ends at `end_offset`, takes to drain.
@@ -100,12 +103,14 @@ impl Window {
 
     /// A receiver can use only whole segments, and a slow path needs seconds for one of full size.
     pub fn get_max_segment_size(&self) -> usize {
-        if self.is_slow && self.size == MIN_SIZE { SLOW_SEGMENT_SIZE } else { usize::MAX }
+        let max_size = usize::try_from(self.datagram_limit.get_step_size()).unwrap_or(usize::MAX);
+        if self.is_slow && self.size == MIN_SIZE { SLOW_SEGMENT_SIZE } else { max_size.max(SLOW_SEGMENT_SIZE) }
     }
 
     /// Counts a segment that ends at `offset`, and returns whether it must ask for an acknowledgement.
     pub fn record_segment(&mut self, now: Instant, offset: u64, in_flight: u64, rtt: Duration) -> bool {
         self.timed_offset.get_or_insert((offset, now));
+        self.datagram_limit.record_segment(offset - in_flight);
         if now - std::mem::replace(&mut self.sent_at, now) > IDLE_TIMEOUT {
             self.size = self.size.min(INITIAL_SIZE);
         }
@@ -119,7 +124,8 @@ impl Window {
         let unrequested = offset.saturating_sub(self.requested).min(in_flight);
         // Only a request shrinks a window from a faster link, of which the sender may never fill a quarter again.
         let is_stale = self.requests.is_empty() && self.drain_time > 2 * get_target_delay(rtt);
-        let is_due = unrequested >= (self.size / 2).min(REQUEST_INTERVAL).max(if is_stale { 0 } else { self.size / 4 });
+        let is_due = unrequested >= (self.size / 2).min(REQUEST_INTERVAL).max(if is_stale { 0 } else { self.size / 4 })
+            || unrequested >= self.datagram_limit.get_step_size();
         if is_due {
             self.requested = offset;
             self.requests.push_back(Request { offset, in_flight, sent_at: now });
@@ -130,7 +136,11 @@ impl Window {
     /// Scales the bytes that were in flight at a request by the target delay over the delay that they caused.
     pub fn apply_ack(&mut self, now: Instant, offset: u64, rtt: Duration, is_saturated: bool) {
         while let Some(request) = self.requests.pop_front_if(|request| request.offset <= offset) {
-            let gain = get_target_delay(rtt).div_duration_f64((now - request.sent_at).max(Duration::from_millis(1)));
+            let delay = (now - request.sent_at).max(Duration::from_millis(1));
+            if !is_saturated {
+                self.datagram_limit.record_answer((request.offset, self.requested), request.in_flight, delay, rtt);
+            }
+            let gain = get_target_delay(rtt).div_duration_f64(delay);
             let size = (request.in_flight as f64 * gain) as u64;
             self.is_slow = gain < 1.0 && size < MIN_SIZE && !is_saturated;
             if gain < 1.0 {
@@ -202,6 +212,21 @@ mod tests {
             let min_delay = Duration::from_secs(MIN_SIZE.div_ceil(SEGMENT_SIZE) + 1) / rate + rtt;
             assert!(utilization > 0.96, "{utilization} at {rate} segments/s");
             assert!(delay <= get_target_delay(rtt).mul_f64(1.1).max(min_delay), "{delay:?} at {rate}");
+        }
+    }
+
+    #[test]
+    fn datagrams_fill_their_path_with_a_short_queue_and_the_limit_ends_with_them() {
+        for (rate, rtt_ms) in [(60, 80), (230, 700), (600, 80), (11_000, 200), (100_000, 2)] {
+            let (mut window, mut now, rtt) = (Window::default(), Instant::ZERO, Duration::from_millis(rtt_ms));
+            window.datagram_limit.end_offset = u64::MAX;
+            let (segment_count, delay) = run_transfer(&mut window, &mut now, (rate, rtt), Duration::from_secs(60));
+            let utilization = segment_count as f64 / f64::from(rate) / (now - Instant::ZERO).as_secs_f64();
+            assert!(utilization > 0.8, "{utilization} at {rate} segments/s");
+            assert!(delay <= rtt + Duration::from_millis(45), "{delay:?} at {rate} segments/s");
+            window.datagram_limit.end_offset = 0;
+            window.record_segment(now, segment_count * SEGMENT_SIZE, SEGMENT_SIZE, rtt);
+            assert_eq!(window.datagram_limit.get_size(), u64::MAX);
         }
     }
 

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use weir_directory::Protocol;
+
 use super::{Phase, Stream};
 use crate::{
     Instant,
@@ -13,6 +15,11 @@ use crate::{
 const MIN_ACCEPT_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Stream {
+    /// Whether its bytes are UDP datagrams.
+    pub(in crate::endpoint) fn is_flow(&self) -> bool {
+        self.destination.as_ref().is_some_and(|destination| destination.protocol == Protocol::Udp)
+    }
+
     pub(in crate::endpoint) fn has_output(&self, lane: Lane) -> bool {
         if self.is_open_held || (lane == Lane::Interactive && self.held_until.is_some() && self.phase == Phase::Open) {
             return false;

@@ -1,0 +1,66 @@
+//! Keeps the queue at the relays short while a paced channel carries datagrams.
+//!
+//! A relay cannot drop a cell, so the excess of a fast flow must wait at its sender, which drops what is old. A transfer
+//! prefers the margin of [`super::window`], so this limit applies only while datagrams are in flight.
+
+use std::time::Duration;
+
+/// The queue that the least delayed request of a round trip may meet.
+const TARGET_DELAY: Duration = Duration::from_millis(20);
+const MIN_SIZE: u64 = 4 << 10;
+
+#[derive(Debug, Default)]
+pub(super) struct DatagramLimit {
+    /// The channel's offset after the latest datagram.
+    pub end_offset: u64,
+    size: Option<u64>,
+    /// The part of `size` that the path delivers in `TARGET_DELAY`.
+    step_fraction: f64,
+    /// The fraction by which `size` grew in the last round. It doubles until a queue forms.
+    growth: f64,
+    /// A round lasts until this offset has been acknowledged.
+    round_end: u64,
+    /// The largest size that a request of this round has justified, and whether one has met the target.
+    round_size: u64,
+    has_met_target: bool,
+}
+
+impl DatagramLimit {
+    pub fn get_size(&self) -> u64 {
+        self.size.unwrap_or(u64::MAX)
+    }
+
+    /// Returns the most bytes between two requests. Each answer releases that many at once.
+    pub fn get_step_size(&self) -> u64 {
+        self.size.map_or(u64::MAX, |size| (size as f64 * self.step_fraction) as u64)
+    }
+
+    /// Lifts the limit if the channel sends other data, with only bytes from `acknowledged` on in flight.
+    pub fn record_segment(&mut self, acknowledged: u64) {
+        if self.end_offset <= acknowledged {
+            *self = Self::default();
+        }
+    }
+
+    /// The request at `offset` left with `in_flight` bytes, and its answer took `delay`. `requested` is the newest one.
+    pub fn record_answer(&mut self, (offset, requested): (u64, u64), in_flight: u64, delay: Duration, rtt: Duration) {
+        if self.end_offset == 0 {
+            return;
+        }
+        // A TCP retransmission delays only some requests of a round.
+        let gain = (rtt + TARGET_DELAY).div_duration_f64(delay);
+        self.round_size = self.round_size.max((in_flight as f64 * gain) as u64);
+        self.has_met_target |= gain >= 1.0;
+        if offset <= self.round_end {
+            return;
+        }
+        self.step_fraction = TARGET_DELAY.div_duration_f64(rtt + TARGET_DELAY).min(0.25);
+        if !self.has_met_target {
+            (self.size, self.growth) = (Some(self.round_size.max(MIN_SIZE)), 0.0);
+        } else if let Some(size) = self.size.as_mut().filter(|size| self.round_size >= **size) {
+            self.growth = (2.0 * self.growth).clamp(self.step_fraction / 4.0, 1.0);
+            *size += (*size as f64 * self.growth) as u64;
+        }
+        (self.round_end, self.round_size, self.has_met_target) = (requested, 0, false);
+    }
+}
