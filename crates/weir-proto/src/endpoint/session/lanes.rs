@@ -18,8 +18,9 @@ use crate::{
 /// What a session's streams may send together on the interactive lane, keystrokes aside. It keeps the session within
 /// the priority that relays grant.
 const SESSION_RATE: f64 = 65_536.0;
-/// It covers one stream's optimistic data. Only keystrokes and control signals are added to this many unacknowledged bytes.
-const WINDOW_SIZE: usize = 8 << 10;
+/// Only keystrokes and control signals are added to a full window. It holds a round trip of `SESSION_RATE`, and at least
+/// the TLS hellos of a browser's six connections.
+const MIN_WINDOW_SIZE: usize = 10 << 10;
 /// This much of a large first write goes on the interactive lane. Otherwise a reply's headers would wait for the session's
 /// other replies, which is many seconds at 128 kbit/s.
 const HEAD_SIZE: usize = 896;
@@ -81,7 +82,9 @@ impl Session {
     /// Called when the link pulls the stream's interactive bytes. Those beyond the window take a paced lane.
     pub(super) fn enforce_interactive_window(&self, stream: &mut Stream) {
         let size: usize = stream.send.get_pending_data(Lane::Interactive).1.iter().map(|part| part.len()).sum();
-        if size > KEYSTROKE_SIZE && self.channels[INTERACTIVE].sender.retained() >= WINDOW_SIZE {
+        let rtt = self.interactive_allowance.pacer.get_base_rtt().unwrap_or(self.rtt().as_secs_f64());
+        let window_size = MIN_WINDOW_SIZE.max((SESSION_RATE * rtt) as usize);
+        if size > KEYSTROKE_SIZE && self.channels[INTERACTIVE].sender.retained() >= window_size {
             stream.send.assign_paced();
         }
     }

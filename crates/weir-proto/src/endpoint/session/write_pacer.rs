@@ -55,6 +55,11 @@ impl WritePacer {
         self.interval > 0.0
     }
 
+    /// In seconds, once there is a sample.
+    pub fn get_base_rtt(&self) -> Option<f64> {
+        self.subflow_id.map(|_| self.base_rtt)
+    }
+
     fn get_interval(&self) -> Duration {
         Duration::from_secs_f64(self.interval)
     }
