@@ -6,7 +6,9 @@
 use std::time::Duration;
 
 /// The queue that the least delayed request of a round trip may meet.
-const TARGET_DELAY: Duration = Duration::from_millis(20);
+const TARGET_DELAY: Duration = Duration::from_millis(15);
+/// A TCP retransmission delays the requests of a round or two, so only this many late rounds in a row are a queue.
+const LATE_ROUND_COUNT: u8 = 3;
 const MIN_SIZE: u64 = 4 << 10;
 
 #[derive(Debug, Default)]
@@ -20,9 +22,12 @@ pub(super) struct DatagramLimit {
     growth: f64,
     /// A round lasts until this offset has been acknowledged.
     round_end: u64,
-    /// The largest size that a request of this round has justified, and whether one has met the target.
-    round_size: u64,
+    /// Whether a request of this round has met the target, and whether one has used most of `size`.
     has_met_target: bool,
+    is_used: bool,
+    /// The rounds in a row without a timely request, and the largest size that one of theirs has justified.
+    late_round_count: u8,
+    justified_size: u64,
 }
 
 impl DatagramLimit {
@@ -47,20 +52,23 @@ impl DatagramLimit {
         if self.end_offset == 0 {
             return;
         }
-        // A TCP retransmission delays only some requests of a round.
         let gain = (rtt + TARGET_DELAY).div_duration_f64(delay);
-        self.round_size = self.round_size.max((in_flight as f64 * gain) as u64);
+        self.justified_size = self.justified_size.max((in_flight as f64 * gain) as u64);
         self.has_met_target |= gain >= 1.0;
+        self.is_used |= in_flight >= self.get_size() / 4 * 3;
         if offset <= self.round_end {
             return;
         }
         self.step_fraction = TARGET_DELAY.div_duration_f64(rtt + TARGET_DELAY).min(0.25);
+        self.late_round_count = if self.has_met_target { 0 } else { (self.late_round_count + 1) % LATE_ROUND_COUNT };
         if !self.has_met_target {
-            (self.size, self.growth) = (Some(self.round_size.max(MIN_SIZE)), 0.0);
-        } else if let Some(size) = self.size.as_mut().filter(|size| self.round_size >= **size) {
+            self.growth = 0.0;
+            self.size = if self.late_round_count == 0 { Some(self.justified_size.max(MIN_SIZE)) } else { self.size };
+        } else if let Some(size) = self.size.as_mut().filter(|_| self.is_used) {
             self.growth = (2.0 * self.growth).clamp(self.step_fraction / 4.0, 1.0);
             *size += (*size as f64 * self.growth) as u64;
         }
-        (self.round_end, self.round_size, self.has_met_target) = (requested, 0, false);
+        self.justified_size = if self.late_round_count == 0 { 0 } else { self.justified_size };
+        (self.round_end, self.has_met_target, self.is_used) = (requested, false, false);
     }
 }
