@@ -19,7 +19,7 @@ for video is never.
 - **No write waits for longer than one interval.** What does not fit in its batch takes a paced lane, the largest backlogs
   first. So a false signal, such as a competitor's queue, costs at most 25 ms or an eighth of the RTT, and starves nothing.
 - **A stream that has been idle for 100 ms** may use four intervals in advance, so keystrokes pass the writers.
-- **The link's pull checks a window.** With 8 KiB unacknowledged, the interactive lane takes only keystrokes and control signals.
+- **The link's pull checks a window.** With 8 KiB or an RTT of 64 KiB/s unacknowledged, the interactive lane takes only keystrokes and control signals.
 - **A stream without a backlog earns the short lane** at 1 MB/s. One whose backlog exceeds 104 KiB leaves it after one turn if
   other streams wait there.
 - **Small writes that fell behind get half of the short lane.** Beside 300 transfers on 1 Mbit/s, an equal share is less than a
@@ -89,3 +89,56 @@ On real processes, one run each on a busy host, from `scenarios/applications.tom
    the whole window.
 3. **Earning the short lane was expected to fix failover-132.** The stream did stay there, but so did the first 104 KiB of twelve
    downloads, which left it exactly its own rate.
+4. **A fixed window of 8 KiB** cost six opens with 1,800 bytes each another round trip on a fast path of 600 ms, as a model tester
+   found: 1.27 s in place of 0.68. The window now grows with the RTT. Below 125 ms the sixth still waits. A least window of 10 KiB
+   cured that, and took the longest keystroke beside 64 opens at 128 kbit/s back to 3.2 s.
+
+## The headline
+
+In the simulator, 24 cases of `scenarios/access-link.toml` with the typist's own transfers and five seeds each, the median p99 was
+between 17 ms lower and 16 ms higher than before on the links below 300 ms of RTT. The exceptions were lower: cellular uploads and
+drawn downloads. The hotel link stayed at 87 ms. The simulator cannot run the cases with other clients' transfers.
+
+## 5,000 circuits on one link
+
+Simulator, one seed. A site's only link has 100 Mbit/s, and 100 clients with RTTs of 10 to 200 ms have 50 circuits each. 1,000 circuits
+have a reader that has stalled. The figures are of seconds 45 to 60, and a keystroke's unloaded median is 58 ms.
+
+| Backlogged circuits | Slowest client over the mean | Slowest circuit | Goodput, Mbit/s | Keystroke p99, ms |
+|---|---|---|---|---|
+| 100 downloads | 1.00 | 1.00 | 93 | 66 |
+| 100 uploads | 0.98 | 0.98 | 92 | 66 |
+| 4,000 downloads | 0.81 | **0.43** | **79** | 66 |
+| 4,000 uploads | 0.88 | **0.06** | **69** | 67 |
+
+No stream was interrupted. With 4,000 backlogged, a circuit's share is 3 kB/s, and the first windows of the stalled ones are still
+being filled. That probably explains the goodput, and was not traced.
+
+## Datagrams
+
+A flow's excess waited at the entry relay, in the 2 RTT + 0.3 s of the session's window. While a channel carries datagrams, a second
+limit (`datagram_limit.rs`) now holds that queue near 15 ms. Real processes, 5 Mbit/s and 40 ms each way, a download at twice that
+rate, one or two runs each on a busy host:
+
+| Version | Delay, p50 and p99 | Mbit/s | With 1% loss | Mbit/s |
+|---|---|---|---|---|
+| Before | 333, 488 | 4.2 | 389, 799 | 4.0 |
+| Shrinks after one late round, grows by the delay's ratio | 106, 139 | 4.5 | 142, 555 | 2.7 |
+| Growth that doubles, which long paths need | 107, 147 | 4.4 | 141, 379 | **1.4** |
+| Shrinks after three late rounds | 111 to 115, 167 to 186 | 4.5 | 171, 374 | 3.5 |
+| **The same, and a late round undoes the last growth** | FINAL |
+
+The first version used 7% of a path with an RTT of 700 ms, where each answer released a burst that looked like a queue. A shorter
+age in a lasting overload took uploads from 117 and 153 ms to 78 and 83.
+
+## Not reached
+
+- **Overload on 512 kbit/s misses 200 ms.** One download alone has a p99 of 190 to 200 there, so the rest is the link's pacer: a
+  packet takes 23 ms, and probes are trains of three. Records of two or three cells below 1 Mbit/s would shorten that.
+- **Batches beside a download on 512 kbit/s** give a p99 of 300 ms. The pacer charges interactive bytes only with its next record,
+  and at most that record's size.
+- **Copies double the cost of batches,** because the session's own queue makes replies late.
+- **At 128 kbit/s,** three streams of small writes still delay keystrokes by 5 s. And 64 opens with 3,000 bytes each took 38 s in
+  place of 20 on real processes, and 22 to 33 s in the simulator, with 1.5 to 3 times their bytes on the link. That was not traced.
+- **Data that may overtake its `Open`** would remove the window's round trip. The connector would have to hold it.
+- **A keystroke still costs 800 bytes.** 450 needs a cell of 128 bytes ([cell-format.md](cell-format.md)).

@@ -18,7 +18,7 @@ pub(super) struct DatagramLimit {
     size: Option<u64>,
     /// The part of `size` that the path delivers in `TARGET_DELAY`.
     step_fraction: f64,
-    /// The fraction by which `size` grew in the last round. It doubles until a queue forms.
+    /// The fraction by which `size` grew in the last round. It doubles until a late round, which undoes it.
     growth: f64,
     /// A round lasts until this offset has been acknowledged.
     round_end: u64,
@@ -62,8 +62,11 @@ impl DatagramLimit {
         self.step_fraction = TARGET_DELAY.div_duration_f64(rtt + TARGET_DELAY).min(0.25);
         self.late_round_count = if self.has_met_target { 0 } else { (self.late_round_count + 1) % LATE_ROUND_COUNT };
         if !self.has_met_target {
-            self.growth = 0.0;
-            self.size = if self.late_round_count == 0 { Some(self.justified_size.max(MIN_SIZE)) } else { self.size };
+            let growth = std::mem::take(&mut self.growth);
+            self.size = match self.late_round_count {
+                0 => Some(self.justified_size.max(MIN_SIZE)),
+                _ => self.size.map(|size| (size as f64 / (1.0 + growth)) as u64),
+            };
         } else if let Some(size) = self.size.as_mut().filter(|_| self.is_used) {
             self.growth = (2.0 * self.growth).clamp(self.step_fraction / 4.0, 1.0);
             *size += (*size as f64 * self.growth) as u64;

@@ -19,8 +19,8 @@ use crate::{
 /// the priority that relays grant.
 const SESSION_RATE: f64 = 65_536.0;
 /// Only keystrokes and control signals are added to a full window. It holds a round trip of `SESSION_RATE`, and at least
-/// the TLS hellos of a browser's six connections.
-const MIN_WINDOW_SIZE: usize = 10 << 10;
+/// one stream's optimistic data.
+const MIN_WINDOW_SIZE: usize = 8 << 10;
 /// This much of a large first write goes on the interactive lane. Otherwise a reply's headers would wait for the session's
 /// other replies, which is many seconds at 128 kbit/s.
 const HEAD_SIZE: usize = 896;
