@@ -95,9 +95,9 @@ On real processes, one run each on a busy host, from `scenarios/applications.tom
 
 ## The headline
 
-In the simulator, 24 cases of `scenarios/access-link.toml` with the typist's own transfers and five seeds each, the median p99 was
-between 17 ms lower and 16 ms higher than before on the links below 300 ms of RTT. The exceptions were lower: cellular uploads and
-drawn downloads. The hotel link stayed at 87 ms. The simulator cannot run the cases with other clients' transfers.
+In the simulator, 24 cases of `scenarios/access-link.toml` had the typist's own transfers and five seeds each. The median p99 fell in
+most. It rose by more than 1 ms in three: by 7 and 21 ms under bursty loss, and by 12 ms for cellular downloads, all within the spread
+of the seeds. The hotel link has 87 ms. The simulator cannot run the cases with other clients' transfers.
 
 ## 5,000 circuits on one link
 
@@ -125,8 +125,8 @@ rate, one or two runs each on a busy host:
 | Before | 333, 488 | 4.2 | 389, 799 | 4.0 |
 | Shrinks after one late round, grows by the delay's ratio | 106, 139 | 4.5 | 142, 555 | 2.7 |
 | Growth that doubles, which long paths need | 107, 147 | 4.4 | 141, 379 | **1.4** |
-| Shrinks after three late rounds | 111 to 115, 167 to 186 | 4.5 | 171, 374 | 3.5 |
-| **The same, and a late round undoes the last growth** | FINAL |
+| Shrinks after three late rounds | 111 to 115, 167 to 186 | 4.5 | 158 to 171, 374 to 493 | 3.1 to 3.5 |
+| **The same, and a late round undoes the last growth** | 111, 164 | 4.5 | 159, 375 | 3.4 |
 
 The first version used 7% of a path with an RTT of 700 ms, where each answer released a burst that looked like a queue. A shorter
 age in a lasting overload took uploads from 117 and 153 ms to 78 and 83.
@@ -137,6 +137,7 @@ age in a lasting overload took uploads from 117 and 153 ms to 78 and 83.
   packet takes 23 ms, and probes are trains of three. Records of two or three cells below 1 Mbit/s would shorten that.
 - **Batches beside a download on 512 kbit/s** give a p99 of 300 ms. The pacer charges interactive bytes only with its next record,
   and at most that record's size.
+- **Downloads of datagrams miss 140 ms at p99.** A mark from the relay that holds the queue would tell it from a retransmission.
 - **Copies double the cost of batches,** because the session's own queue makes replies late.
 - **At 128 kbit/s,** three streams of small writes still delay keystrokes by 5 s. And 64 opens with 3,000 bytes each took 38 s in
   place of 20 on real processes, and 22 to 33 s in the simulator, with 1.5 to 3 times their bytes on the link. That was not traced.
