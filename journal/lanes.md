@@ -19,7 +19,7 @@ for video is never.
 - **No write waits for longer than one interval.** What does not fit in its batch takes a paced lane, the largest backlogs
   first. So a false signal, such as a competitor's queue, costs at most 25 ms or an eighth of the RTT, and starves nothing.
 - **A stream that has been idle for 100 ms** may use four intervals in advance, so keystrokes pass the writers.
-- **The link's pull checks a window.** With 8 KiB or an RTT of 64 KiB/s unacknowledged, the interactive lane takes only keystrokes and control signals.
+- **The link's pull checks a window.** With 8 KiB or an RTT of 40 KiB/s unacknowledged, the interactive lane takes only keystrokes and control signals.
 - **A stream without a backlog earns the short lane** at 1 MB/s. One whose backlog exceeds 104 KiB leaves it after one turn if
   other streams wait there.
 - **Small writes that fell behind get half of the short lane.** Beside 300 transfers on 1 Mbit/s, an equal share is less than a
@@ -90,8 +90,8 @@ On real processes, one run each on a busy host, from `scenarios/applications.tom
 3. **Earning the short lane was expected to fix failover-132.** The stream did stay there, but so did the first 104 KiB of twelve
    downloads, which left it exactly its own rate.
 4. **A fixed window of 8 KiB** cost six opens with 1,800 bytes each another round trip on a fast path of 600 ms, as a model tester
-   found: 1.27 s in place of 0.68. The window now grows with the RTT. Below 125 ms the sixth still waits. A least window of 10 KiB
-   cured that, and took the longest keystroke beside 64 opens at 128 kbit/s back to 3.2 s.
+   found: 1.27 s in place of 0.68. The window now grows with the RTT. Below about 225 ms the sixth still waits. A least window of 10 KiB,
+   or 64 KiB/s, took the longest keystroke beside 64 opens at 128 kbit/s back to 3.2 s.
 
 ## The headline
 

@@ -18,9 +18,10 @@ use crate::{
 /// What a session's streams may send together on the interactive lane, keystrokes aside. It keeps the session within
 /// the priority that relays grant.
 const SESSION_RATE: f64 = 65_536.0;
-/// Only keystrokes and control signals are added to a full window. It holds a round trip of `SESSION_RATE`, and at least
+/// Only keystrokes and control signals are added to a full window. It holds a round trip of `WINDOW_RATE`, and at least
 /// one stream's optimistic data.
 const MIN_WINDOW_SIZE: usize = 8 << 10;
+const WINDOW_RATE: f64 = 40_960.0;
 /// This much of a large first write goes on the interactive lane. Otherwise a reply's headers would wait for the session's
 /// other replies, which is many seconds at 128 kbit/s.
 const HEAD_SIZE: usize = 896;
@@ -83,7 +84,7 @@ impl Session {
     pub(super) fn enforce_interactive_window(&self, stream: &mut Stream) {
         let size: usize = stream.send.get_pending_data(Lane::Interactive).1.iter().map(|part| part.len()).sum();
         let rtt = self.interactive_allowance.pacer.get_base_rtt().unwrap_or(self.rtt().as_secs_f64());
-        let window_size = MIN_WINDOW_SIZE.max((SESSION_RATE * rtt) as usize);
+        let window_size = MIN_WINDOW_SIZE.max((WINDOW_RATE * rtt) as usize);
         if size > KEYSTROKE_SIZE && self.channels[INTERACTIVE].sender.retained() >= window_size {
             stream.send.assign_paced();
         }
