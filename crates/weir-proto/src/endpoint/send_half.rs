@@ -17,8 +17,6 @@ const SHORT_SIZE: u64 = 104 << 10;
 /// A stream without a backlog earns this many bytes per second on the short lane. A faster one is a transfer, whose
 /// backlog waits in its application.
 const SHORT_RATE: f64 = 1e6;
-/// Such a stream may still hold a frame, or the datagrams that a flow keeps ready.
-const MAX_SPARSE_BACKLOG: usize = 16 << 10;
 /// How often a stream may return to a lane of higher priority before the far end has confirmed the latest return. Each
 /// can leave a gap at the receiver, as can the two changes to lower priority that may follow it.
 const MAX_LANE_RETURN_COUNT: usize = 16;
@@ -131,14 +129,14 @@ impl SendHalf {
     }
 
     /// Appends bytes that were staged or written to the free space, and returns for how long the application had nothing
-    /// to write. `is_read_full` if it may have more.
-    pub fn commit(&mut self, now: Instant, byte_count: usize, is_read_full: bool) -> Duration {
+    /// to write. `is_read_full` if it may have more. A flow always keeps a few datagrams ready, which are no backlog.
+    pub fn commit(&mut self, now: Instant, byte_count: usize, is_read_full: bool, is_flow: bool) -> Duration {
         let idle_time = now - std::mem::replace(&mut self.written_at, if is_read_full { Instant::NEVER } else { now });
         let end = self.end();
         // A stream whose far application has everything is starting a new reply or request.
         if self.is_confirmed() {
             self.short_end = end + SHORT_SIZE;
-        } else if self.count_unassigned_bytes() <= MAX_SPARSE_BACKLOG {
+        } else if !self.has_paced_backlog() || is_flow {
             let earned_size = (idle_time.as_secs_f64() * SHORT_RATE).min(2.0 * SHORT_SIZE as f64) as u64;
             // The debt keeps a fast transfer from changing lanes at every write.
             let short_end = (self.short_end.max(end.saturating_sub(SHORT_SIZE)) + earned_size).min(end + SHORT_SIZE);
@@ -316,7 +314,7 @@ impl SendHalf {
         validate_part("send buffer", &[sent], has_credit && (!is_fin_sent || (has_fin && size == 0)))?;
         let mut half = Self { start: sent, next: sent, is_open: true, granted, returned, ..Self::default() };
         half.stage(unsent_data, size);
-        half.commit(Instant::ZERO, size, false);
+        half.commit(Instant::ZERO, size, false, false);
         half.try_assign_interactive(if size <= crate::wire::CELL_SIZE { size } else { 0 });
         half.fin = match (has_fin, is_fin_sent) {
             (false, _) => Fin::None,

@@ -14,7 +14,7 @@ fn get_byte(offset: u64) -> u8 {
 }
 
 fn commit_bytes(send: &mut SendHalf, byte_count: usize, lane: Lane) {
-    send.commit(Instant::ZERO, byte_count, false);
+    send.commit(Instant::ZERO, byte_count, false, false);
     if lane != Lane::Interactive || !send.try_assign_interactive(send.count_unassigned_bytes()) {
         send.assign_paced();
     }

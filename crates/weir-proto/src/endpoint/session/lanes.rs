@@ -102,7 +102,7 @@ impl Engine {
     ) {
         let stream = &mut *self.streams[key];
         let (was_held, has_paced_backlog) = (stream.send.is_held(), stream.send.has_paced_backlog());
-        let is_sparse = WritePacer::is_sparse(stream.send.commit(now, size, is_read_full));
+        let is_sparse = WritePacer::is_sparse(stream.send.commit(now, size, is_read_full, stream.is_flow()));
         // Optimistic data follows its `Open`, and uses no paced lane before the service has accepted.
         let Some(session_key) = stream.session.filter(|_| stream.phase == Phase::Open) else {
             stream.send.try_assign_interactive(if has_paced_backlog { 0 } else { size });
