@@ -12,8 +12,10 @@ use parking_lot::Mutex;
 
 use crate::budget::{Borrower, Budget, Reservation};
 
-/// What a client may send before the connector has answered, and the receive window that every stream keeps.
+/// What a client may send before the connector has answered, and the receive window that every stream in use keeps.
 pub(crate) const MIN_WINDOW: usize = 8 << 10;
+/// What an idle stream keeps once a quarter of the budget is reserved. A longer write then takes one more round trip.
+pub(super) const DORMANT_WINDOW: usize = 2 << 10;
 /// Covers a 100 KB reply while a quarter of the window is unreported.
 pub(super) const INITIAL_WINDOW: usize = 160 << 10;
 const MAX_WINDOW: usize = 32 << 20;
@@ -100,6 +102,17 @@ impl Holding {
             reservation.resize(size);
         }
         (self.transfers, self.transfer) = (account.transfers.clone(), None);
+    }
+
+    pub fn floor(&self) -> usize {
+        self.floor
+    }
+
+    /// Leaves the floor as it is if a higher one does not fit, by the same rule as for a new holding.
+    pub fn request_floor(&mut self, floor: usize) {
+        if self.total.try_resize(floor + self.size(), self.total.budget().limit() / 64) {
+            self.floor = floor;
+        }
     }
 
     /// Sets the bytes above the floor. Growth leaves a sixteenth of the budget for the floors of new streams.
@@ -220,9 +233,13 @@ impl Holding {
     /// The window that an idle stream keeps. Reclaiming costs a message each way, so it waits for pressure.
     pub fn get_idle_window(&self) -> usize {
         let budget = self.total.budget();
-        let is_cheap = budget.available() > budget.limit() / 4 * 3
-            && self.window.budget().reserved() * INITIAL_WINDOW < budget.limit() / 16;
-        if is_cheap { INITIAL_WINDOW } else { MIN_WINDOW }
+        if budget.available() <= budget.limit() / 4 * 3 {
+            DORMANT_WINDOW
+        } else if self.window.budget().reserved() * INITIAL_WINDOW < budget.limit() / 16 {
+            INITIAL_WINDOW
+        } else {
+            MIN_WINDOW
+        }
     }
 }
 

@@ -31,7 +31,8 @@ impl Engine {
             capacity = capacity.min(MIN_SEND_BUFFER.saturating_sub(unconfirmed_size.unwrap_or(usize::MAX)));
         }
         if !stream.memory.try_resize(stream.get_needed_bytes(0, capacity)) {
-            capacity = capacity.min(MIN_SEND_BUFFER.max(stream.send.capacity()).saturating_sub(stream.send.retained()));
+            capacity =
+                capacity.min(stream.get_floors().1.max(stream.send.capacity()).saturating_sub(stream.send.retained()));
         }
         (stream.read_capacity, stream.is_read_blocked) = (capacity, capacity == 0);
         capacity

@@ -14,7 +14,7 @@ use self::flush::ReaderMonitor;
 pub use self::flush::get_reader_timeout;
 use super::{
     Engine, MemoryAccount, SessionKey, StreamEvent, StreamId, StreamKey,
-    memory::{Holding, INITIAL_WINDOW, MIN_WINDOW},
+    memory::{DORMANT_WINDOW, Holding, INITIAL_WINDOW, MIN_WINDOW},
     receive_half::ReceiveHalf,
     send_half::SendHalf,
 };
@@ -28,6 +28,10 @@ const MIN_SEND_BUFFER: usize = 4 << 10;
 /// Read ahead of the link by this much, so that reads are large.
 const MAX_UNSENT: usize = 256 << 10;
 const STREAM_OVERHEAD: usize = 1 << 10;
+const DORMANT_SEND_BUFFER: usize = 1 << 10;
+/// What a stream always has reserved: the first while it is in use, and the second once it has returned its credit.
+const ACTIVE_FLOOR: usize = STREAM_OVERHEAD + MIN_WINDOW + MIN_SEND_BUFFER;
+const DORMANT_FLOOR: usize = STREAM_OVERHEAD + DORMANT_WINDOW + DORMANT_SEND_BUFFER;
 /// Windows are sized for at least this RTT, which covers the batching in five processes on a fast path.
 const MIN_RTT: Duration = Duration::from_millis(10);
 /// A stream that stays within this rate and burst uses the interactive lane.
@@ -153,12 +157,22 @@ impl Stream {
         (self.is_aborting && self.send.is_confirmed()) || (self.is_flushing && self.reader.is_peer_flushing())
     }
 
+    /// Returns the window and the send buffer that the stream's floor covers.
+    fn get_floors(&self) -> (usize, usize) {
+        if self.memory.floor() == DORMANT_FLOOR {
+            (DORMANT_WINDOW, DORMANT_SEND_BUFFER)
+        } else {
+            (MIN_WINDOW, MIN_SEND_BUFFER)
+        }
+    }
+
     /// Returns the bytes above the floors for a receive commitment of `window` and `send_size` more bytes to send.
     /// They cover the capacity of both buffers.
     fn get_needed_bytes(&self, window: usize, send_size: usize) -> usize {
         let send_bytes = self.send.retained() + send_size.max(self.read_capacity);
-        window.max(self.receive.count_committed()).max(self.receive.capacity()).saturating_sub(MIN_WINDOW)
-            + send_bytes.max(self.send.capacity()).saturating_sub(MIN_SEND_BUFFER)
+        let (window_floor, send_floor) = self.get_floors();
+        window.max(self.receive.count_committed()).max(self.receive.capacity()).saturating_sub(window_floor)
+            + send_bytes.max(self.send.capacity()).saturating_sub(send_floor)
     }
 
     /// A send buffer keeps its capacity for the next read only while no other stream needs the memory.
@@ -166,11 +180,17 @@ impl Stream {
         if self.send.capacity() > MIN_SEND_BUFFER && self.send.is_confirmed() && !self.memory.has_spare_memory() {
             self.send.trim_buffer();
         }
+        if self.window.max(self.receive.count_committed()).max(self.receive.capacity()) <= DORMANT_WINDOW
+            && self.send.capacity().max(self.send.retained() + self.read_capacity) <= DORMANT_SEND_BUFFER
+        {
+            self.memory.request_floor(DORMANT_FLOOR);
+        }
         self.memory.shrink_to(self.get_needed_bytes(0, 0));
     }
 
     /// Raises the receive limit as far as the drain rate justifies and the budget allows. Returns the total granted.
     fn grant_credit(&mut self, now: Instant, rtt: Duration) -> u64 {
+        self.memory.request_floor(ACTIVE_FLOOR);
         let delivered = self.receive.delivered();
         let initial_window = self.memory.get_initial_window();
         let (mut estimate, min_window) = if self.is_path_saturated && delivered >= MIN_WINDOW as u64 {
@@ -187,7 +207,7 @@ impl Stream {
             self.receive.trim_buffer();
         }
         if self.receive.has_final_offset() || !self.memory.try_resize(self.get_needed_bytes(self.window, 0)) {
-            self.window = MIN_WINDOW;
+            self.window = self.get_floors().0;
         }
         self.memory.set_window(self.window.max(self.receive.count_committed()));
         self.receive.raise_limit(delivered + self.window as u64)
@@ -232,7 +252,7 @@ impl Engine {
         phase: Phase,
         account: &MemoryAccount,
     ) -> Option<StreamKey> {
-        let memory = account.create_stream_holding(STREAM_OVERHEAD + MIN_WINDOW + MIN_SEND_BUFFER)?;
+        let memory = account.create_stream_holding(ACTIVE_FLOOR)?;
         let mut stream = Stream {
             session: None,
             id: StreamId::default(),

@@ -1,6 +1,6 @@
 //! Converts a connector's stream to and from its snapshot.
 
-use super::{MIN_SEND_BUFFER, MIN_WINDOW, Pending, Phase, ReceiveHalf, SendHalf, Stream};
+use super::{DORMANT_WINDOW, MIN_WINDOW, Pending, Phase, ReceiveHalf, SendHalf, Stream};
 use crate::{
     Instant,
     endpoint::{
@@ -120,8 +120,10 @@ impl Engine {
         (stream.send, stream.receive) = (SendHalf::from_snapshot(send)?, ReceiveHalf::from_snapshot(receive)?);
         if stream.is_live() {
             // The credit that the client holds stays valid, so it is reserved before any of its data is copied.
-            stream.window = stream.receive.count_committed().max(MIN_WINDOW);
-            let size = stream.window - MIN_WINDOW + stream.send.capacity().saturating_sub(MIN_SEND_BUFFER);
+            let committed = stream.receive.count_committed();
+            stream.window = committed.max(if committed <= DORMANT_WINDOW { DORMANT_WINDOW } else { MIN_WINDOW });
+            stream.release_surplus();
+            let size = stream.get_needed_bytes(stream.window, 0);
             stream.memory.try_resize_above(size, 0).then_some(()).ok_or(SnapshotError::BufferLimit)?;
             stream.memory.set_window(stream.window);
             for (offset, data) in &receive.parts {

@@ -155,3 +155,27 @@ fn streams_that_continue_slowly_return_their_credit_and_buffer_capacity() -> Tes
     }
     Ok(())
 }
+
+/// At 13 KiB each, 145 of them would fill the limit.
+#[test]
+fn idle_streams_keep_4_kib_under_pressure_and_then_transfer_again() -> TestResult {
+    const STREAM_COUNT: u32 = 250;
+    const WRITE_SIZE: u64 = 20_000;
+    let mut topology = create_topology(3);
+    topology.connector_config.buffer_limit = 2 << 20;
+    let (mut simulation, client) = start_simulation(topology, 1)?;
+    simulation.steps_per_conservation_check = 50;
+    for index in 0..STREAM_COUNT {
+        let source = Source::Periodic { size: WRITE_SIZE, interval: seconds(40), count: 2 };
+        let start_delay = millis(100) * index;
+        simulation.add_stream(StreamPlan { start_delay, ..StreamPlan::new(client, 0, source, Source::Echo) });
+    }
+    simulation.run_for(seconds(35))?;
+    let connector = simulation.get_connector(get_first_host(&simulation, Role::Connector)).unwrap();
+    let reserved_bytes = connector.budget().reserved();
+    // The streams that fell idle before a quarter was reserved keep more.
+    assert!(reserved_bytes <= STREAM_COUNT as usize * (4 << 10) + (512 << 10), "{reserved_bytes} bytes are reserved");
+    simulation.run_until_idle(seconds(60))?;
+    assert!(simulation.streams().iter().all(|stream| stream.is_complete()));
+    Ok(())
+}
