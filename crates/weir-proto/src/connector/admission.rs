@@ -29,6 +29,12 @@ const MAX_FIRST_WAIT: Duration = Duration::from_millis(1500);
 /// The wait from then on, until no open has been refused for `MAX_FIRST_WAIT`. It leaves time to try replicas, and no
 /// backlog that could outlive the overload.
 const MAX_WAIT: Duration = Duration::from_millis(400);
+/// A backlog of this many opens from this many identities is a surge, if the identities keep adding to it. Its opens would
+/// otherwise pile up for `MAX_FIRST_WAIT`, and take many times as long to refuse.
+const SURGE_OPEN_COUNT: usize = 2048;
+const SURGE_IDENTITY_COUNT: usize = 256;
+/// Leaves out an identity's first opens, as many as a browser makes at once.
+const SURGE_RANK: u32 = 6000;
 
 /// `T` is what the caller needs to connect or refuse a stream. Tickets rise with the time of arrival.
 pub(super) struct Admission<T> {
@@ -89,11 +95,30 @@ impl<T> Admission<T> {
         self.workers.resize_with(self.workers.len().max(usize::from(worker_index) + 1), WorkerQueue::default);
     }
 
+    fn get_longest_wait(&self, now: Instant) -> Duration {
+        self.waiting.first_key_value().map_or(Duration::ZERO, |(_, oldest)| now - oldest.opened_at)
+    }
+
+    /// Returns whether an open of `identity` is part of a surge. The caller then refuses it before it has any state.
+    pub fn shed_open(&mut self, now: Instant, identity: &Name) -> bool {
+        let is_surge = self.waiting.len() >= SURGE_OPEN_COUNT
+            && self.usages.count_identities() >= SURGE_IDENTITY_COUNT
+            && (now < self.refusing_until || self.get_longest_wait(now) >= MAX_WAIT)
+            && self.usages.get_rank(now, identity) >= SURGE_RANK;
+        if is_surge {
+            self.usages.record_open(now, identity);
+            self.usages.record_refusal(now, identity, now);
+            self.refusing_until = now + MAX_FIRST_WAIT;
+        }
+        is_surge
+    }
+
     /// Returns `value` if the stream may connect at once. Otherwise the caller wakes the request's worker, and a later
     /// [`Self::start_round`] decides.
     pub fn admit_open(&mut self, now: Instant, request: OpenRequest<'_>, value: T) -> Option<T> {
         let OpenRequest { ticket, identity, worker_index, load } = request;
         self.add_worker(worker_index);
+        let is_late = self.get_longest_wait(now) >= MAX_FIRST_WAIT;
         let (is_throttled, worker) = (self.throttle.record_open(load), &mut self.workers[usize::from(worker_index)]);
         if !is_throttled && worker.admitted_count < OPENS_PER_ROUND && worker.opens.is_empty() {
             worker.admitted_count += 1;
@@ -101,9 +126,7 @@ impl<T> Admission<T> {
         }
         let rank = self.usages.record_open(now, identity);
         let queue = if is_throttled { &mut self.throttled } else { &mut worker.opens };
-        if queue.first().is_some_and(|&(first_rank, _)| rank >= first_rank)
-            && self.waiting.first_key_value().is_some_and(|(_, oldest)| now - oldest.opened_at >= MAX_FIRST_WAIT)
-        {
+        if is_late && queue.first().is_some_and(|&(first_rank, _)| rank >= first_rank) {
             self.refusing_until = now + MAX_FIRST_WAIT;
         }
         queue.insert((rank, Reverse(ticket)));

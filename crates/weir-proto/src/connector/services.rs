@@ -181,6 +181,8 @@ impl ConnectorSession {
             return Err(Reason::AuditLogBlocked);
         } else if has_replica && is_unresponsive {
             return Err(Reason::ServiceUnhealthy);
+        } else if services.admission.shed_open(now, identity) {
+            return Err(Reason::Busy);
         } else if let Some(excess_count) = state.stream_count.checked_sub(limits.max_streams)
             && !parking.evict_from_service(service, excess_count)
         {

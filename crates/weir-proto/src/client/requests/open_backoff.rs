@@ -13,8 +13,11 @@ use crate::{
     wire::{Outcome, Reason},
 };
 
-/// How long a `Busy` refusal limits the session's opens. The spread keeps clients from returning together.
+/// After a `Busy` refusal, the session sends one open after this long. The spread keeps clients from returning together.
 const BACKOFF_MILLISECONDS: Range<u64> = 1000..2000;
+/// Until this long after that open is due, only acceptances permit further ones. Otherwise a client would send all that
+/// its programs offer until the next refusal has arrived.
+const PROBATION_MILLISECONDS: u64 = 1000;
 /// Each accepted open allows this many more, so that the rate can rise to the client's share.
 const PERMITS_PER_ACCEPTANCE: u32 = 2;
 /// A session sheds its opens once this many wait for its first circuit, and they span `MAX_BUILD_WAIT`. One burst, as at a
@@ -25,6 +28,8 @@ const MAX_BUILD_WAIT: Duration = Duration::from_millis(1500);
 #[derive(Debug, Default)]
 pub(in crate::client) struct OpenBackoff {
     ends_at: Instant,
+    /// The permit for the first open after a refusal has not been issued.
+    is_probe_pending: bool,
     permit_count: u32,
     /// A node has refused one of the session's circuits as busy.
     pub has_busy_build: bool,
@@ -33,10 +38,8 @@ pub(in crate::client) struct OpenBackoff {
 
 impl OpenBackoff {
     pub fn record_refusal(&mut self, now: Instant, rng: &mut impl Rng) {
-        if now >= self.ends_at {
-            self.permit_count = 0;
-        }
-        self.ends_at = now + Duration::from_millis(rng.random_range(BACKOFF_MILLISECONDS));
+        let duration = Duration::from_millis(rng.random_range(BACKOFF_MILLISECONDS) + PROBATION_MILLISECONDS);
+        (self.ends_at, self.is_probe_pending, self.permit_count) = (now + duration, true, 0);
     }
 
     pub fn record_acceptance(&mut self) {
@@ -45,6 +48,9 @@ impl OpenBackoff {
 
     /// Returns whether an open may be sent.
     pub fn take_permit(&mut self, now: Instant) -> bool {
+        if now + Duration::from_millis(PROBATION_MILLISECONDS) >= self.ends_at {
+            self.permit_count = self.permit_count.max(std::mem::take(&mut self.is_probe_pending).into());
+        }
         let is_allowed = now >= self.ends_at || self.permit_count > 0;
         self.permit_count = self.permit_count.saturating_sub(1);
         is_allowed
@@ -70,5 +76,25 @@ impl Client {
         let (expired, waiting) = expiries.split_at(expiries.partition_point(|&(expires_at, _)| now >= expires_at));
         expired.iter().for_each(|&(_, stream)| self.engine.end_stream(now, stream, Outcome::Refused(Reason::Busy)));
         waiting.first().map_or(Instant::NEVER, |&(expires_at, _)| expires_at)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{SeedableRng, rngs::StdRng};
+
+    use super::*;
+
+    #[test]
+    fn after_a_refusal_only_acceptances_permit_further_opens_until_3_seconds_have_passed() {
+        let (mut backoff, get_time) = (OpenBackoff::default(), |ms| Instant::ZERO + Duration::from_millis(ms));
+        (0..50).for_each(|_| backoff.record_acceptance());
+        backoff.record_refusal(get_time(0), &mut StdRng::seed_from_u64(1));
+        let probe_ms = (0..3000).find(|&ms| backoff.take_permit(get_time(ms))).unwrap();
+        assert!(BACKOFF_MILLISECONDS.contains(&probe_ms));
+        assert!(!backoff.take_permit(get_time(probe_ms + 400)));
+        backoff.record_acceptance();
+        assert_eq!([(); 3].map(|()| backoff.take_permit(get_time(probe_ms + 500))), [true, true, false]);
+        assert!((0..50).all(|_| backoff.take_permit(get_time(3000))));
     }
 }

@@ -37,6 +37,10 @@ impl Model {
                 for index in step * rate / 1000..(step + 1) * rate / 1000 {
                     self.last_ticket += 1;
                     let identity = &format!("client-{group}-{}", index % identity_count).parse().unwrap();
+                    if self.admission.shed_open(self.now, identity) {
+                        totals[group].refused_count += 1;
+                        continue;
+                    }
                     let request = OpenRequest { ticket: self.last_ticket, identity, worker_index: 0, load };
                     let admitted = self.admission.admit_open(self.now, request, (group, self.now));
                     decisions.extend(admitted.map(|value| Decision::Connect(self.last_ticket, value)));
@@ -98,6 +102,17 @@ fn one_burst_only_waits_and_other_identities_pass_it() {
     let [regular, rest] = model.offer_opens([(200, 20), (1, 0)], 5000);
     assert_eq!(first.connected_count + rest.connected_count, 30_000);
     assert!(rest.longest_wait > 2 * MAX_FIRST_WAIT && regular.longest_wait <= STEP, "{rest:?} {regular:?}");
+}
+
+#[test]
+fn crowd_that_keeps_opening_is_refused_early_and_a_login_wave_only_waits() {
+    let mut model = Model::new(usize::MAX);
+    let [regular, crowd] = model.offer_opens([(200, 20), (2000, 60_000)], 1400);
+    assert!(regular.refused_count == 0 && crowd.longest_wait < 2 * MAX_WAIT, "{regular:?} {crowd:?}");
+    assert!(model.admission.waiting.len() <= 2 * SURGE_OPEN_COUNT, "{} opens wait", model.admission.waiting.len());
+    let mut model = Model::new(usize::MAX);
+    let ([first], [rest]) = (model.offer_opens([(4000, 24_000)], 1000), model.offer_opens([(1, 0)], 3000));
+    assert_eq!(first.connected_count + rest.connected_count, 24_000);
 }
 
 #[test]

@@ -24,6 +24,12 @@ struct Usage {
     updated_at: Instant,
 }
 
+impl Usage {
+    fn get_rank(&self) -> u32 {
+        (1000.0 * (self.open_count + self.refused_count)) as u32
+    }
+}
+
 fn compute_decay(elapsed: Duration) -> f32 {
     (-elapsed.div_duration_f32(HALF_LIFE)).exp2()
 }
@@ -37,10 +43,19 @@ impl UsageTable {
         usage
     }
 
-    /// Returns the rank of the open: the identity's usage before it, in thousandths of an open.
+    pub fn count_identities(&self) -> usize {
+        self.0.len()
+    }
+
+    /// The identity's usage, in thousandths of an open.
+    pub fn get_rank(&mut self, now: Instant, identity: &Name) -> u32 {
+        self.get_current(now, identity).get_rank()
+    }
+
+    /// Returns the identity's rank before the open.
     pub fn record_open(&mut self, now: Instant, identity: &Name) -> u32 {
         let usage = self.get_current(now, identity);
-        let rank = (1000.0 * (usage.open_count + usage.refused_count)) as u32;
+        let rank = usage.get_rank();
         usage.open_count += 1.0;
         rank
     }
