@@ -97,3 +97,7 @@ downloads, one seed:
 - The delay that a link puts down to the CPU now grows with the square of the burst. With half the present scale, 200 Mbit/s had 37 ms.
 - **Failed: long bursts at a connector's full port.** Its controller took them for a queue, and 100 uploads got 40% of the port. There they
   still wait for saturation.
+
+## The second run
+
+Its question: do long bursts, quiet links and the fixes above keep the full size calm, which a fifth of it cannot show?
