@@ -7,6 +7,10 @@ Each entry is one design decision: the problem, every option with its numbers, a
 - [Leases](leases.md)
 - [One health table, an order of dials, and a budget](health-table.md)
 - [Handing a connector's streams to a new process](handover.md)
+- [Reporting every break at both ends](breaks.md)
+- [Returning after an outage](outage-recovery.md)
+- [Waiting for a site without polling](site-subscriptions.md)
+- [Quiet links, and circuits built ahead](quiet-links.md)
 - [Stream resumption](stream-resumption.md)
 - [A session over several subflows](subflows.md)
 - [Subflows of an address that the client has left](stale-subflows.md)
@@ -24,6 +28,7 @@ Each entry is one design decision: the problem, every option with its numbers, a
 - [Per-hop credit](credit.md)
 - [Memory for streams at an endpoint](stream-credit.md)
 - [Scheduling circuits on a link](scheduler.md)
+- [Choosing a lane, and pacing small writes](lanes.md)
 - [Shares by identity](identity-shares.md)
 - [Sharing a relay's bandwidth limit](bandwidth-limit.md)
 - [Rate control](congestion-control.md)
@@ -60,12 +65,16 @@ Each entry is one design decision: the problem, every option with its numbers, a
 
 - [The dialer and the listener](dialer.md)
 - [Routes that complete a handshake and carry nothing](path-checks.md)
+- [PAC files](pac-files.md)
 - [When to repeat a rejected proxy password](proxy-logins.md)
 
 ## Control plane
 
 - [The controller](controller.md)
 - [The controllers' log](control-log.md)
+- [Single sign-on](single-sign-on.md)
+- [SCIM](scim.md)
+- [The web console, and client defaults](console.md)
 - [One access record](access-record.md)
 - [Distributing the directory](directory-distribution.md)
 - [Signed bytes, typed records and a Merkle trie](signed-records.md)
@@ -83,4 +92,5 @@ Each entry is one design decision: the problem, every option with its numbers, a
 - [One relay at 30,000 circuits](scale.md)
 - [What grows faster than the network](growth.md)
 - [The whole load on separate machines](separate-machines.md)
+- [The brief's full size with protocol 3](full-size.md)
 - [What the fixes of 0.2.0 cost](cost-of-fixes.md)
