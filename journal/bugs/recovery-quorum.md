@@ -12,6 +12,6 @@ Found by a model tester on real processes.
 
 **Rejected.** Refusing a command without a quorum would leave a thief's access in force while relays are down. A catch-up that waits for all relays would let one dead relay stop all administration after each restart. So such a command takes effect, and is reported as unconfirmed.
 
-**Test.** `quorum::*` of weir-controller, which fail without the fix.
+**Test.** `quorum::*` of weir-controller. The first fails with a quorum of one.
 
 **Cost.** A command waits for the median relay instead of the fastest. On PostgreSQL, one without a quorum returns after 3 s.
