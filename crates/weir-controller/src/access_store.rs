@@ -22,6 +22,9 @@ const SQLITE_FILE: &str = "access.db";
 /// The cache holds the index pages that a batch changes, and checkpoints are rare because each rewrites those pages.
 const SQLITE_SETTINGS: &str = "PRAGMA busy_timeout = 60000; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; \
     PRAGMA cache_size = -65536; PRAGMA wal_autocheckpoint = 32768";
+/// `CREATE TABLE IF NOT EXISTS` fails beside another that creates the table, so replicas take turns.
+const POSTGRESQL_SCHEMA: &str =
+    concat!("SELECT pg_advisory_xact_lock(hashtext('weir access schema'));", include_str!("access/schema.sql"));
 /// How many of the database's connections queries may occupy. Writes take one more, as do checks of logins.
 const MAX_QUERY_COUNT: usize = 2;
 
@@ -31,6 +34,7 @@ pub(crate) struct AccessStore {
     sqlite_pool: OnceCell<AnyPool>,
     /// It is cleared by a failure, since a restoration may have dropped the tables.
     has_tables: AtomicBool,
+    schema_lock: Mutex<()>,
     /// Fair, unlike SQLite's own lock.
     pub write_lock: Mutex<()>,
     pub query_slots: Semaphore,
@@ -44,8 +48,15 @@ impl AccessStore {
             DatabaseLocation::Sqlite(Some(path)) => Some(path.with_added_extension("access")),
             DatabaseLocation::PostgreSql(_) => None,
         };
-        let (sqlite_pool, has_tables, write_lock) = Default::default();
-        Ok(Self { sqlite_path, sqlite_pool, has_tables, write_lock, query_slots: Semaphore::new(MAX_QUERY_COUNT) })
+        let (sqlite_pool, has_tables, schema_lock, write_lock) = Default::default();
+        Ok(Self {
+            sqlite_path,
+            sqlite_pool,
+            has_tables,
+            schema_lock,
+            write_lock,
+            query_slots: Semaphore::new(MAX_QUERY_COUNT),
+        })
     }
 
     pub async fn acquire_connection(&self, database: &Database) -> Result<PoolConnection<Any>, Error> {
@@ -54,8 +65,10 @@ impl AccessStore {
             None => &database.pool,
         };
         let mut connection = pool.acquire().await?;
+        let _schema_lock = self.schema_lock.lock().await;
         if !self.has_tables.load(Relaxed) {
-            sqlx::raw_sql(include_str!("access/schema.sql")).execute(&mut *connection).await?;
+            let schema = if self.sqlite_path.is_some() { include_str!("access/schema.sql") } else { POSTGRESQL_SCHEMA };
+            sqlx::raw_sql(schema).execute(&mut *connection).await?;
             self.has_tables.store(true, Relaxed);
         }
         Ok(connection)

@@ -147,6 +147,17 @@ async fn postgresql_has_each_stream_once_and_shows_each_gap() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn first_uses_of_postgresql_create_the_tables_once() {
+    let database = PostgreSql::start(reserve_address());
+    let network = Network::start_with(2, |config| config.database = Some(database.get_url())).await;
+    let process = Process::start(&network).await;
+    let batch = process.create_batch(0, Vec::new());
+    let (upload, first, second) =
+        tokio::join!(process.send_batch(&batch), network.run_admin("access"), network.run_admin("access"));
+    assert!(upload.is_ok() && first.is_ok() && second.is_ok(), "{upload:?} {first:?} {second:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn expired_streams_are_deleted() {
     let network = Network::start_with(1, |config| config.access_retention = Duration::from_secs(1)).await;
     let process = Process::start(&network).await;
