@@ -118,6 +118,11 @@ regions race as before, so a proxy's restart beside a hung region costs nothing.
 | de75b2e | 1,614 to 1,808 | 6.3 to 6.7 | 2.8 to 3.0 |
 | No race at home | 2,165 to 2,237 | 6.5 to 7.0 | 2.9 to 3.7 |
 | Failed: idle clients also wait up to 0.9 s before the first dial | 1,466 to 3,055 | 6.7 to 7.3 | 3.2 to 3.5 |
+| de75b2e, in a second series | 1,612 to 1,853 | 5.9 to 6.6 | 2.8 to 3.3 |
+| No race at home, and the second link's dial is spread | 1,476 to 2,418 | 6.8 to 7.7 | 3.1 to 3.8 |
+
+The last row also has other changes to links and relays. Its median peak is de75b2e's, but relays spend 16% more CPU time and
+streams resume 0.5 s later. That was not traced.
 
 ## Other faults that stalls showed
 
@@ -135,5 +140,7 @@ regions race as before, so a proxy's restart beside a hung region costs nothing.
 - Among stalls, a relay with 300 ms more is left after about 7.5 s, and 5% loss is below the jitter unless transfers show it.
 - If only one region's hosts stall, its relays are degraded and paths detour, as before: a p90 of 3.26 and 1.5 circuits per use.
 - When stalls begin, a relay can be degraded for a few seconds, until the others have published their jitter.
+- **A smaller client.** It has about 7,000 lines with its unit tests, and de75b2e had 5,343. Giving the network its own type took
+  `impl Client` from 21 files to 12 and added about 250 lines. No rule was deleted for it.
 - **Less code.** Moves, reviews and retries are now parts with their own state and unit tests, but their rules answer lossy links and
   degraded relays, which the margin does not replace. Only a second lateness meter, a wait for statuses and some repeated limits went.
