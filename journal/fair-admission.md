@@ -2,7 +2,8 @@
 
 **Decision: opens wait at the connector in the order of their identity's recent usage, a worker connects eight in each round, and a
 refused client backs off.** In a surge, 200 light users lost 2 to 23 of about 200 opens, where they lost 176, and in three of four runs the
-node was normal again within 3 s. **The keystroke target of 20 ms is not shown.**
+node was normal again within 3 s. A crowd is refused early, and a refused client probes with one open.
+**The keystroke target of 20 ms is [missed](#a-whole-core): 22 to 45 ms at a full connector, and 43 to 99 at a full relay.**
 
 ## Problem
 
@@ -50,12 +51,48 @@ fell from 55 to 37 Mbit/s; at the slow relay it fell from 138 to 122. Before, th
 | Refuse at once, and let the client retry | Not built. Retries add load, and one large burst would fail |
 | Admit at the relay | It cannot tell an open from a keystroke |
 
-## Open
+## A whole core
 
-- A busy loop that leaves an eighth of a core stops the node for tens of milliseconds at a time, so this scenario cannot show 20 ms. A whole
-  core was not measured. The overload mark needs rounds of 10 ms, which a keystroke crosses twice, so a whole core probably misses too. The
-  run header has room for a fourth mark that only the throttle would read.
+`scenarios/sustained-surge.toml` gives the node a core, and the crowd offers 40,000 requests a second for 20 s. Figures are from a quiet 32-vCPU
+virtual AMD EPYC Zen 3, without LTO. The last two rows alternated. *Settled* starts 4 s into the surge, and times are the regular clients' added p99 in ms.
+
+| Full connector | Settled | Whole surge | Crowd's opens a second | Regular opens refused |
+|---|---|---|---|---|
+| Before, one run | 86 | 94 | 285 | 105 |
+| **Early refusal, and one open after a backoff** | 25, 22, 45 | 90, 43, 133 | 1,585, 2,033, 1,070 | 0, 0, 0 |
+| Also a mark for rounds of 1, 2 and 1 ms | 14, 23, 22 | 55, 76, 83 | 1,888, 1,742, 1,460 | 7, 0, 4 |
+
+| Full relay | Settled | Whole surge | Crowd's opens a second | Regular opens refused |
+|---|---|---|---|---|
+| Before, one run | 96 | 393 | 3,593 | 1 |
+| **Early refusal, and one open after a backoff** | 43, 99, 61 | 56, 96, 158 | 4,067, 4,705, 2,395 | 0, 0, 7 |
+| Also a mark for rounds of 1, 2 and 1 ms | 13, 14, 15 | 71, 104, 107 | 3,616, 3,126, 3,012 | 0, 3, 3 |
+
+The host withheld CPU time in the third run of the bold rows. From 3 s after the surge, every run added at most 2.3 ms.
+
+**The connector collapsed under its own refusals.** By estimate 60,000 opens or more piled up before the first was refused at 1.5 s. After each backoff a
+client then sent everything for the 0.4 s that a refusal takes. Now a backlog of 2,048 opens from 256 identities, 0.4 s old, refuses at once each identity
+with six recent opens. A burst from one client, and a login wave with up to six opens each, still only wait.
+
+**Wrong guess: the client's probe and a better controller are enough.** Without the early refusal, four runs at the connector gave 136 to 260 ms.
+
+### A fourth mark
+
+The last rows are the commit "Limit new streams by a mark for rounds of milliseconds", which the next commit reverts. A node marks cells as *congested*
+after three rounds of 1 or 2 ms, without a hold. While opens arrive marked, 400 a second are admitted, and between marks a rate that moves by 15% a tick.
+
+It meets the target at a relay and is the design to finish. It was reverted because two things are open:
+
+- Its rate settles where half of the opens are marked, so two of the unit model's tests fail: it admits outside their range, and refuses four regular opens.
+- A relay whose rounds are long because of uploads would limit each connector to 400 opens a second. `crowd.toml` and `stalls.toml` were not run with it.
+
+The present throttle oscillates because the overload mark is held for 1 s. The rate falls to its floor, the node idles and loses its mark, and unmarked opens need no token.
+
+## Not reached
+
+- In `surge.toml`, a busy loop stops the node for tens of milliseconds at a time, so it cannot show 20 ms. Three quiet runs before the early refusal gave 215
+  to 261 ms at the relay and 214 to 326 at the connector, and at most 10.4 ms from 3 s after the surge.
 - Regular users lose opens mostly in the surge's third and fourth second, when the crowd's identities are still as light as they are.
 - An open that waits for a circuit in a session with fewer than four opens is not refused after 2 s. It waits, as in a login wave.
 - The earlier refusal has a price on a starved host. One of two runs that built 120,000 sessions in a minute had 351 opens refused as `busy`.
-- The throttle oscillates: behind the slow relay it admitted between 88 and 2,028 opens a second.
+- Behind the slow relay the throttle admitted between 88 and 2,028 opens a second.

@@ -131,3 +131,18 @@ run only keep their link.
 Left linear: 26 kB/s, or 0.2 Mbit/s, for each of 1,000 relays. Health could have made it a storm, since one degraded relay changes
 the status of each neighbor. Statuses that a change causes are therefore rationed by the size of the network, to about 33 a second
 of each kind. Measurements are in `docs/performance/growth.md`.
+
+## Five times the load
+
+One run each. Real processes ran on a quiet 32-vCPU virtual AMD EPYC Zen 3, without LTO, at the commit "Sweep a relay's links and circuits in bounded rounds".
+[The figures](../docs/performance/growth.md#five-times-the-target-load) are in the docs.
+
+- **A relay's share misses by a quarter or more.** Four full cores forward 0.98 Gbit per CPU-second and two 1.31, against 1.77 for one worker at 1.6 Gbit/s.
+  Each worker has its own links, so more workers make smaller writes. The profile is flat: 54% kernel, 7.7% of the whole in wakeups, and no function of Weir above 3.5%.
+  The default of half the CPUs leaves 30% of a four-core relay's throughput unused. Idle workers now share a thread, so one for each CPU is the default to try.
+- **A crash of 100,000 circuits meets its deadlines, and the rebuilds then overload the machine.** Keystroke p99 was 2.4 s on all paths, with the generator
+  0.74 s late. The run cannot tell the relays' part of that from the clients'.
+- **1,020 relays do not start on 32 vCPUs.** Two attempts kept every CPU busy until their timeouts of 200 and 70 s. The suspected cause is that each relay walks the ring past
+  those that have not started, and then redials all of them each second. That was not confirmed: the one profile came too late.
+- **In the simulator, 40,291 of 200,000 streams never opened.** It has one service for each site, and the excess of the two busiest sites over the default
+  `max_streams` of two connectors is 40,500 by calculation. The reasons of the refusals were not recorded.

@@ -344,3 +344,23 @@ interval is 25 s, and 30,000 circuits on 10,000 links took 6% of a core in one r
 
 In one run, a relay's RSS rose from 18 to 48 MiB with 30,000 circuits, and was 19 MiB 15 s after their clients were
 killed.
+
+# Third round
+
+No change was kept. Figures are from a quiet 32-vCPU virtual AMD EPYC Zen 3 without LTO, and profiles from a busy Zen 5.
+
+| Target | Measured | What the profile leaves |
+|---|---|---|
+| Relay, 1.6 Gbit per CPU-second on the mix | 0.91 at 0.4 Gbit/s | 43% kernel, and no function of Weir above 2.3%. Reaching 1.6 means removing three quarters of all other time, or delaying keystrokes to share wakeups |
+| Connector, twice 0.2.0 on the mix | 0.55 at 0.4 Gbit/s; 0.2.0 was not run beside it | 39% kernel, and no function of Weir above 1.8% |
+| Connector and client, 1.5 times HAProxy on bulk | 4.2 to 5.3 and 3.6 to 4.6; HAProxy was not run beside it | 46% and 44% kernel. The connector must lose 44% of its time, and has 14% in copies, 4% in `malloc` and 7% in ciphers |
+| 20,000 opens a second | 3,100 to 6,300 over three links; up to 12,600 on four cores over twelve | 64% kernel, of which entering system calls and finding their descriptors is 2.3%. At 315 µs an open, the target needs 6.3 cores |
+
+**Wrong guess: page faults from glibc's trimming cost the endpoints a fifth.** One run with `MALLOC_TRIM_THRESHOLD_` at 64 MiB and
+`MALLOC_MMAP_THRESHOLD_` at 32 MiB gave 6.45 against 5.30 at the connector. Three pairs side by side gave 4.19, 4.01 and 4.08 against 4.18, 4.24 and 4.14.
+
+## Not reached
+
+- With eight workers and 512 loops of library clients, four of six runs opened only 1,300 to 1,800 streams a second, on less than one core of the connector.
+  The other two reached 9,700 and 12,600. The cause was not found.
+- A download is copied from its send buffer to the session's log, and from there to its cells. A log that shares the send buffer's blocks would save one copy.

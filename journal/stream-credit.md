@@ -25,3 +25,16 @@ stream ran at its floor.
 - **Ended streams kept their floor outside the identity's stream limit** until the far end acknowledged the `End`. One
   identity that never did filled a 16 MiB connector with a limit of 20 streams. They count until their memory is freed.
 - **Without the 896-byte head of a reply on the interactive lane,** the first byte waited for the bulk connection's dial.
+
+## Idle streams
+
+A stream's floor was 13 KiB for life, so 1 GiB ended near 78,000 streams. Once a quarter of the budget is reserved, a stream that falls idle now
+returns all but 2 KiB of its credit, and its floor drops to 4 KiB. Its next grant restores the floor if a new stream would fit, and otherwise it
+continues on the small one. Credit is still granted only against a reservation, which the simulator checks. By calculation 1 GiB now holds
+about 195,000 idle streams. A test holds 250 in 2 MiB, where 145 would fit.
+
+| Option | Why not, or why |
+|---|---|
+| 4 KiB for every idle stream | A request of more than 2 KiB on a kept-alive connection would take one more round trip, to save memory that is not short |
+| A static floor of 4 KiB | Streams in use would crawl at 2 KiB a round trip once the budget is full |
+| **A floor that follows use, under pressure only** | Chosen. Streams that fell idle before the pressure keep 13 KiB |
