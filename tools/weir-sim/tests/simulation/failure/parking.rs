@@ -78,8 +78,8 @@ fn parked_sessions_run_no_timer_and_stop_reading() -> TestResult {
     Ok(())
 }
 
-/// Three clients fill a limit with 20 streams each and are cut off in turn. Then 20 new streams need room.
-fn assert_oldest_give_way(configure: impl Fn(&mut Topology)) -> TestResult {
+/// Three clients fill a limit with 20 streams each and are cut off in turn. Then `live_count` new streams need room.
+fn assert_oldest_give_way(live_count: u64, configure: impl Fn(&mut Topology)) -> TestResult {
     let mut topology = create_network(4);
     configure(&mut topology);
     let (mut simulation, clients) = start_network(topology)?;
@@ -90,7 +90,7 @@ fn assert_oldest_give_way(configure: impl Fn(&mut Topology)) -> TestResult {
     }
     simulation.run_for(seconds(6))?;
     assert_eq!((get_statistics(&simulation).stream_count, get_statistics(&simulation).evicted_session_count), (60, 0));
-    let live = add_sessions(&mut simulation, clients[3], 20, seconds(3));
+    let live = add_sessions(&mut simulation, clients[3], live_count, seconds(3));
     simulation.run_until_streams_closed(&live, seconds(10))?;
     assert!(live.iter().all(|&handle| simulation.get_stream(handle).is_complete()));
     let count_evicted = |handles: &Vec<_>| handles.iter().filter(|&&it| is_evicted(&simulation, it)).count();
@@ -105,18 +105,19 @@ fn assert_oldest_give_way(configure: impl Fn(&mut Topology)) -> TestResult {
 
 #[test]
 fn parked_sessions_give_their_memory_to_a_live_client() -> TestResult {
-    assert_oldest_give_way(|topology| topology.connector_config.buffer_limit = 1800 << 10)
+    // The parked streams are idle, and so have returned 9 KiB each.
+    assert_oldest_give_way(50, |topology| topology.connector_config.buffer_limit = 1800 << 10)
 }
 
 #[test]
 fn parked_sessions_give_their_descriptors_to_a_live_client() -> TestResult {
-    assert_oldest_give_way(|topology| topology.connector_config.descriptor_limit = 120)
+    assert_oldest_give_way(20, |topology| topology.connector_config.descriptor_limit = 120)
 }
 
 #[test]
 fn parked_sessions_give_their_part_of_a_services_limit_to_a_live_client() -> TestResult {
     let limits = ServiceLimits { max_streams: 60, ..ServiceLimits::default() };
-    assert_oldest_give_way(|topology| _ = topology.connector_config.services.insert(get_service_name(0), limits))
+    assert_oldest_give_way(20, |topology| _ = topology.connector_config.services.insert(get_service_name(0), limits))
 }
 
 #[test]
