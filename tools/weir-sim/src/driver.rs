@@ -57,7 +57,6 @@ impl Simulation {
             let (percent, delay) = match load {
                 CpuLoad::Normal => (0, Duration::ZERO),
                 CpuLoad::Saturated => (88, Duration::ZERO),
-                CpuLoad::Congested => (95, Duration::from_millis(5)),
                 CpuLoad::Overloaded => (100, Duration::from_millis(50)),
             };
             with_node!(self.workers[worker].machine, node => node.links().record_cpu_load(percent));

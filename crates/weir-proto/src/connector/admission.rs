@@ -119,8 +119,7 @@ impl<T> Admission<T> {
         let OpenRequest { ticket, identity, worker_index, load } = request;
         self.add_worker(worker_index);
         let is_late = self.get_longest_wait(now) >= MAX_FIRST_WAIT;
-        let (is_throttled, worker) =
-            (self.throttle.record_open(now, load), &mut self.workers[usize::from(worker_index)]);
+        let (is_throttled, worker) = (self.throttle.record_open(load), &mut self.workers[usize::from(worker_index)]);
         if !is_throttled && worker.admitted_count < OPENS_PER_ROUND && worker.opens.is_empty() {
             worker.admitted_count += 1;
             return Some(value);
@@ -179,6 +178,11 @@ impl<T> Admission<T> {
         let key = (open.rank, Reverse(ticket));
         let _ = self.throttled.remove(&key) || self.workers[usize::from(open.worker_index)].opens.remove(&key);
         Some(open)
+    }
+
+    /// A stream that had connected has ended.
+    pub fn record_close(&mut self) {
+        self.throttle.record_close();
     }
 
     pub fn run_tick(&mut self, now: Instant) {

@@ -264,7 +264,10 @@ impl ConnectorSession {
             let mut services = self.shared.services.lock();
             services.stream_count -= 1;
             services.states.get_mut(&report.service).into_iter().for_each(|state| state.stream_count -= 1);
-            self.connect_tickets.remove(key).into_iter().for_each(|it| services.return_ticket(&report.service, it));
+            match self.connect_tickets.remove(key) {
+                Some(ticket) => services.return_ticket(&report.service, ticket),
+                None => services.admission.record_close(),
+            }
         }
         Some(event)
     }

@@ -17,8 +17,6 @@ const BUSY_PERCENTS: (u8, u8) = (55, 30);
 const FULL_PERCENT: u8 = 90;
 /// Without the round's bulk I/O.
 const LONG_ROUND_TIME: Duration = Duration::from_millis(10);
-/// The same for the mark that limits new streams. A keystroke and its echo each wait for up to two rounds.
-const CONGESTED_ROUND_MICROSECONDS: u128 = 2000;
 /// One or two long rounds in a row may be a pause of the whole process.
 const LONG_ROUND_COUNT: u8 = 3;
 const HOLD_TIME: Duration = Duration::from_secs(1);
@@ -32,7 +30,6 @@ pub(super) struct CpuMonitor {
     is_busy: bool,
     is_saturated: bool,
     long_round_count: u8,
-    congested_round_count: u8,
     full_until: Instant,
     overloaded_until: Instant,
     path_saturated_until: Instant,
@@ -49,8 +46,6 @@ impl CpuMonitor {
 
     pub fn record_round(&mut self, now: Instant, duration: Duration) {
         self.long_round_count = if duration < LONG_ROUND_TIME { 0 } else { self.long_round_count.saturating_add(1) };
-        let is_congested = duration.as_micros() >= CONGESTED_ROUND_MICROSECONDS;
-        self.congested_round_count = if is_congested { self.congested_round_count.saturating_add(1) } else { 0 };
         if self.long_round_count >= LONG_ROUND_COUNT {
             self.overloaded_until = now + HOLD_TIME;
         }
@@ -59,11 +54,9 @@ impl CpuMonitor {
         }
     }
 
-    /// A relay or connector has sent a run with `load`. Congestion may be over in milliseconds, so it starts nothing.
-    pub fn record_mark(&mut self, now: Instant, load: CpuLoad) {
-        if load > CpuLoad::Normal && (load != CpuLoad::Congested || now < self.path_saturated_until) {
-            self.path_saturated_until = now + SATURATED_MARK_LIFETIME;
-        }
+    /// A relay or connector has sent a run that is marked as saturated.
+    pub fn record_mark(&mut self, now: Instant) {
+        self.path_saturated_until = now + SATURATED_MARK_LIFETIME;
     }
 
     /// Whether this worker is saturated, or a node that some of its circuits cross.
@@ -84,18 +77,11 @@ impl CpuMonitor {
         now < self.full_until.max(self.overloaded_until)
     }
 
-    /// After an overload the worker is idle only because its load has been turned away, so it stays saturated.
     pub fn get_load(&self, now: Instant) -> CpuLoad {
-        if now < self.overloaded_until {
-            CpuLoad::Overloaded
-        } else if self.congested_round_count >= LONG_ROUND_COUNT {
-            CpuLoad::Congested
-        } else if self.is_saturated
-            || (self.overloaded_until > Instant::ZERO && now < self.overloaded_until + 2 * HOLD_TIME)
-        {
-            CpuLoad::Saturated
-        } else {
-            CpuLoad::Normal
+        match self.is_saturated {
+            _ if now < self.overloaded_until => CpuLoad::Overloaded,
+            true => CpuLoad::Saturated,
+            false => CpuLoad::Normal,
         }
     }
 }

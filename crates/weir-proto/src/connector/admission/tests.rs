@@ -53,6 +53,7 @@ impl Model {
                 };
                 let is_connected = matches!(decision, Decision::Connect(..));
                 self.connected_counts[0] += usize::from(is_connected);
+                is_connected.then(|| self.admission.record_close());
                 totals[group].connected_count += usize::from(is_connected);
                 totals[group].refused_count += usize::from(!is_connected);
                 totals[group].longest_wait = totals[group].longest_wait.max(self.now - opened_at);

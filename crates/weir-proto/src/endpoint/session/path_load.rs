@@ -30,12 +30,10 @@ const MAX_ACK_HOLD: Duration = Duration::from_millis(100);
 pub(super) struct PathLoad {
     pub saturated_until: Instant,
     overloaded_until: Instant,
-    latest_mark: CpuLoad,
 }
 
 impl PathLoad {
     fn record_mark(&mut self, now: Instant, load: CpuLoad) {
-        self.latest_mark = load;
         let get_end = |level, lifetime| if load >= level { now + lifetime } else { Instant::ZERO };
         self.saturated_until = get_end(CpuLoad::Saturated, SATURATED_MARK_LIFETIME);
         self.overloaded_until = get_end(CpuLoad::Overloaded, OVERLOADED_MARK_LIFETIME);
@@ -75,10 +73,7 @@ impl Session {
     }
 
     pub fn get_path_load(&self, now: Instant) -> CpuLoad {
-        match self.preferred().filter(|_| self.is_path_saturated(now)).map(|subflow| subflow.load.latest_mark) {
-            Some(CpuLoad::Overloaded) if !self.is_path_overloaded(now) => CpuLoad::Saturated,
-            mark => mark.unwrap_or_default(),
-        }
+        CpuLoad::ALL[usize::from(self.is_path_saturated(now)) + usize::from(self.is_path_overloaded(now))]
     }
 
     pub fn is_path_overloaded(&self, now: Instant) -> bool {
@@ -93,7 +88,7 @@ impl Session {
 
 impl Engine {
     /// Returns the load that a new stream of the session would meet. An open has priority over its reply, so a path
-    /// whose CPU cannot keep up with short replies is congested too.
+    /// whose CPU cannot keep up with short replies is overloaded too.
     pub(crate) fn estimate_open_load(&self, now: Instant, key: SessionKey) -> CpuLoad {
         let session = &self.sessions[key];
         let streams = session.streams.values().rev().take(MAX_CHECKED_STREAM_COUNT);
@@ -105,7 +100,7 @@ impl Engine {
             })
         };
         match session.get_path_load(now) {
-            CpuLoad::Saturated if has_late_reply() => CpuLoad::Congested,
+            CpuLoad::Saturated if has_late_reply() => CpuLoad::Overloaded,
             load => load,
         }
     }

@@ -417,8 +417,8 @@ impl<T: Copy> LinkTable<T> {
             let link = self.links.get_mut(id)?;
             link.receiver.is_saturated = self.cpu.is_any_saturated(now);
             let result = link.read_item(now, connection, record, &mut self.accounts);
-            if let Ok(Some(Incoming::Cells { load, .. })) = result {
-                self.cpu.record_mark(now, load);
+            if let Ok(Some(Incoming::Cells { load: CpuLoad::Saturated | CpuLoad::Overloaded, .. })) = result {
+                self.cpu.record_mark(now);
             }
             match result {
                 Ok(None) => {}
