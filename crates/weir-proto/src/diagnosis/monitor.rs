@@ -34,6 +34,8 @@ const MIN_BYTES_PER_CHECK: u64 = 4 << 10;
 /// It is measured again after this many checks and this many bytes, of which the 28 cells each way are under 3%.
 const REPEAT_CHECKS: u32 = 15;
 const REPEAT_BYTES: u64 = 256 << 10;
+/// Reports are not acknowledged, so a circuit that fails within this many checks may have lost one.
+const DELIVERY_CHECKS: u32 = 5;
 const MAX_ERROR_COUNT: usize = 4;
 
 #[derive(Debug, Clone)]
@@ -62,7 +64,8 @@ struct SessionRecord {
     busy_check_count: u32,
     /// What the next unasked measurement waits for.
     due: (Instant, u64),
-    has_sent_release: bool,
+    /// The circuit that has carried the release, and for how many checks it has stayed the preferred one since.
+    release: Option<(CircuitKey, u32)>,
 }
 
 /// The driver calls [`Self::advance`] in each of its rounds, and at [`Self::next_deadline`].
@@ -155,9 +158,15 @@ impl PathMonitor {
                 record.due = (now + REPEAT_CHECKS * CHECK_INTERVAL, session.byte_count + REPEAT_BYTES);
                 self.start_trace(now, &session);
             }
-            if !std::mem::replace(&mut record.has_sent_release, true) {
-                reports.push((session.circuit, ClientReport::Release(self.release.clone())));
-            }
+            record.release = match record.release {
+                Some((circuit, count)) if circuit == session.circuit || count == DELIVERY_CHECKS => {
+                    Some((circuit, DELIVERY_CHECKS.min(count + 1)))
+                }
+                _ => {
+                    reports.push((session.circuit, ClientReport::Release(self.release.clone())));
+                    Some((session.circuit, 0))
+                }
+            };
             for (failed_at, service, reason) in self.errors.drain(..) {
                 let age_seconds = to_u32((now - failed_at).as_secs().into());
                 let reason = reason.code().parse().expect("a reason's code has only the characters of a name");

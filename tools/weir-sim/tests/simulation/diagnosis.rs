@@ -211,3 +211,16 @@ fn a_transfer_is_measured_unasked_and_reported_to_the_connector() {
     };
     assert_eq!((release.version.as_str(), path.download.bottleneck), ("1.2.3", Bottleneck::SiteUplink));
 }
+
+#[test]
+fn a_release_that_a_failing_circuit_has_lost_is_reported_again() -> TestResult {
+    let mut network = Network::new(start_simulation(create_topology(9), 1)?);
+    let stream = network.simulation.add_stream(StreamPlan::keystrokes(network.client, 0, millis(100), 1 << 20));
+    network.simulation.run_for(seconds(3))?;
+    let [_, middle, _, connector] = network.simulation.get_path(stream).unwrap();
+    network.simulation.inject_fault(weir_sim::Fault::Pause(middle))?;
+    network.run_monitor(seconds(8));
+    let reports = network.simulation.get_connector(connector).unwrap().take_client_reports().next().unwrap().reports;
+    assert!(matches!(reports[..], [(_, ClientReport::Release(_))]), "{reports:?}");
+    Ok(())
+}
