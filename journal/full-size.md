@@ -101,3 +101,29 @@ downloads, one seed:
 ## The second run
 
 Its question: do long bursts, quiet links and the fixes above keep the full size calm, which a fifth of it cannot show?
+
+The same schedule, on a build with every change of this entry and of [lanes](lanes.md), [breaks](breaks.md) and
+[quiet links](quiet-links.md). [docs/performance/network.md](../docs/performance/network.md) has its figures. The hosts were worse: 26% steal
+at the median, against 11%.
+
+| Before any fault | First run | Second run |
+|---|---|---|
+| Goodput, Gbit/s | 6.0 | 7.1, and 8 among the faults |
+| Added keystroke delay, p50 and p90, ms | 207, 860 | 25, 138 |
+| The same of plain TCP | 185, 2,032 | 24, 165 |
+| Client hosts, of 20, with under 200 interruptions | 6 | 17 |
+| A relay's CPUs, at about 370 Mbit/s | 0.81 | 0.50 |
+| Path RTT over the best, p90 | 2.7 | 1.01 |
+
+The network no longer collapses. What is left:
+
+- **A host that runs 2,000 clients without enough CPU does not recover for minutes.** Two lost 3.5 and 4.3 of their 8 CPUs, fell two minutes
+  behind in the ramp, and had every lost stream and failed open. A laptop runs one client, but a loop in which lateness causes dials
+  and builds is not ruled out, and one of them ran out of descriptors.
+- **13 streams were reset as `too_few_relays` among 60 working relays,** on such a host, while one relay was cut off from the others. That is the
+  reset rule's second row, for a client that hears only that relay. A client should have to hear more than one relay say it in a large network.
+- **Under the faults, silent client links return,** 5,000 to 80,000 in a fault's window, and most windows have reports after 5 s. They were not
+  split by host.
+- 29% of an upgrade's interruptions are still reported as a failed link, although the p99 of its reports fell from 7.3 to 1.9 s.
+- The rolling restart still had 816 interruptions with the reason `finished`, down from 1,881.
+- No relay had 30,000 circuits, and the peak was held for 2 minutes and not 10. A run of this length costs 150 core-hours and has 140 MB of results.
