@@ -20,7 +20,7 @@ A leaver kept access until someone ran `sync`, and `sync` had to guess what a sp
 
 ## Speed
 
-Waiting for a relay made each user cost three polls, each with a TLS handshake. On one busy CPU and one connection, an import ran at about 95 users a second. With one connection for a relay's polls, it ran at 157. The two runs had 400,000 and 40,000 devices.
+Waiting for a relay made each user cost three polls, each with a TLS handshake. On one busy CPU and one connection, an import ran at about 95 users a second. With [one connection for a relay's polls](enrollment-rate.md) it ran at 157. The two runs had 400,000 and 40,000 devices, and the machine's load differed. At a load average of 200 the same build managed about 50 a second, which misses the target of 133.
 
 ## What an independent test changed
 
