@@ -136,7 +136,7 @@ mod known_issues {
     fn no_delay_on_a_long_path_fails_a_run() {
         assert_seeds_outside_classes(
             &[540012320, 540013934, 550044060, 550059076, 550061696],
-            &[550059076],
+            &[540013934],
             "for more than 5 s",
         );
     }
@@ -144,7 +144,7 @@ mod known_issues {
     #[test]
     fn a_stream_on_a_long_path_resumes_within_5_seconds() {
         let seeds = [70002172, 70002178, 70002490, 70003024, 70004086, 70005314];
-        assert_seeds_in_class(KnownIssue::DelayOnLongPath, &seeds, &[70002172, 70002178]);
+        assert_seeds_in_class(KnownIssue::DelayOnLongPath, &seeds, &[70002178, 70004086]);
     }
 
     #[test]
@@ -160,7 +160,7 @@ mod known_issues {
     #[test]
     fn a_stream_among_three_relays_resumes_within_5_seconds() {
         let seeds = [42318, 123130, 83000610, 520012030, 530032276, 540036432];
-        assert_seeds_in_class(KnownIssue::DelayAmongThreeRelays, &seeds, &[123130, 530032276]);
+        assert_seeds_in_class(KnownIssue::DelayAmongThreeRelays, &seeds, &[123130]);
     }
 
     #[test]

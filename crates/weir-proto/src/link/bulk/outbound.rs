@@ -230,6 +230,7 @@ impl Outbound {
             let packet_count = (in_flight / PACKET_SIZE as f64).ceil() as u32;
             sender.suspect_loss(connection, newest.sent_at - spike, oldest.unwrap_or(newest), packet_count);
         }
+        report.delays.into_iter().for_each(|delays| controller.check_kept_rate(&newest, delays));
         let delays = report.delays.filter(|_| spike.is_none());
         if let Some(delays) = delays {
             controller.seed_baseline(pings, delays);

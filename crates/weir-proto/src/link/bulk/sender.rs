@@ -266,10 +266,10 @@ impl BulkSender {
         indexes.for_each(|index| self.stale_connections.insert(Connection::from_index(index)));
     }
 
-    /// Whether the kernel may have held back the connection's latest records.
+    /// Whether a kernel that has lost packets may have held back the connection's latest records.
     pub fn may_hold_records(&self, connection: Connection, sent_at: Instant, rtt: Duration) -> bool {
         let ledger = &self.ledgers[connection.index()];
-        sent_at < ledger.recovery_end + rtt || ledger.get_load() >= USED_FRACTION
+        sent_at < ledger.recovery_end + rtt || (ledger.get_load() >= USED_FRACTION && ledger.threshold.is_finite())
     }
 
     /// Returns the newest record that the report adds, with its connection.

@@ -25,6 +25,7 @@ const FLAT_RANGE: f64 = 0.003;
 const MAX_ROUTE_CHANGE: f64 = 0.1;
 /// Behind TCP's queue, no record is delayed by this part of the queue more than the one before it.
 const MAX_RELATIVE_RISE: f64 = 0.16;
+const SLOW_PACKET_TIME: f64 = 0.02;
 /// A competing link tolerates this many times the queue that the others hold without it.
 const COMPETING_GAIN: f64 = 4.0;
 /// TCP's queue keeps changing. A delay that the drains find unchanged for this long is part of the path.
@@ -227,10 +228,10 @@ impl Baseline {
         }
         // TCP's queue also rises between the rare records of a starved link. A fade would have ended by now.
         let is_lasting = max_spacing > 0.0 && now - self.normal_at > DRAIN_PERIOD;
+        // On a slow link, a few packets of copies and handshakes make a long queue, so TCP's must hold twice as many.
+        let max_allowed_rise = (MAX_RELATIVE_RISE * delay).min(SLOW_PACKET_TIME.max(MAX_RELATIVE_RISE * delay / 2.0));
         // A link of less than six times `MIN_RATE` needs no competition, and its own keystrokes can hold such a queue.
-        if (if is_lasting { max_spacing } else { max_rise })
-            < (MAX_RELATIVE_RISE * delay).min(PACKET / (6.0 * MIN_RATE))
-        {
+        if (if is_lasting { max_spacing } else { max_rise }) < max_allowed_rise.min(PACKET / (6.0 * MIN_RATE)) {
             (self.foreign_delay, self.changed_at) = (delay, now);
         }
         delay

@@ -280,7 +280,6 @@ impl Bottleneck {
             queue_delay: delay,
             latest_delay: delay,
             train_bytes: 0.0,
-            flight_bytes: 0.0,
             max_rise: None,
             // `interval` is a time between arrivals, which includes the queue's growth.
             interval: (interval - (delay - estimator.queue_delay)).max(0.0),

@@ -23,8 +23,9 @@ const MIN_DISPERSION: f64 = 0.0002;
 const FAR_HEADROOM: f64 = 6.0;
 /// While trains show headroom, a delay of this part of the RTT is the hosts' noise and does not end a start.
 const START_NOISE: f64 = 1.0 / 64.0;
-/// A kept rate sends at most this much before a train has confirmed it. That bounds the queue if the path has become slow.
-const MAX_KEPT_WINDOW: f64 = 128.0 * PACKET;
+/// Until a train confirms it, a kept rate sends one RTT of this rate, or two initial windows. That bounds the queue if the
+/// path has become slow.
+const UNCONFIRMED_RATE: f64 = 250e3;
 /// The growth per round on a long path whose trains show less than it delivers, because jitter has delayed them.
 const MAX_UNCHECKED_GROWTH: f64 = 0.125;
 /// For this many rounds of a start on a long path, one fast train overrides the delays that have ended the growth.
@@ -53,8 +54,6 @@ pub(super) struct Sample {
     /// The newest record's own queueing delay, and the bytes that were written directly ahead of it.
     pub latest_delay: f64,
     pub train_bytes: f64,
-    /// The bytes since the last restart, up to the newest record.
-    pub flight_bytes: f64,
     pub max_rise: Option<f64>,
     /// The time in which `byte_count` bytes were sent.
     pub interval: f64,
@@ -148,11 +147,19 @@ impl Estimator {
         self.round_count = 0.0;
     }
 
+    /// Lowers a kept rate that no train has confirmed, if the `flight_bytes` since the restart have queued for `delay`.
+    pub fn check_kept_rate(&mut self, flight_bytes: f64, delay: f64) {
+        if self.is_rate_kept && self.train_rate == 0.0 && self.allowance == 0.0 && flight_bytes > 0.0 {
+            self.rate = self.rate.min(flight_bytes / delay.max(MIN_DISPERSION)).max(MIN_RATE);
+            self.delivered_rate = self.delivered_rate.min(self.rate);
+        }
+    }
+
     /// What may be in flight after a restart, beside what has arrived since.
     pub fn get_unconfirmed_window(&self) -> f64 {
         match self.is_rate_kept {
             _ if self.train_rate > 0.0 => f64::INFINITY,
-            true => MAX_KEPT_WINDOW,
+            true => (UNCONFIRMED_RATE * self.path_rtt).max(2.0 * INITIAL_WINDOW_BYTES),
             false => INITIAL_WINDOW_BYTES,
         }
     }
@@ -260,12 +267,9 @@ impl Estimator {
         self.train_rate *= 1.0 - weight;
         self.round_count += round_fraction;
         if sample.train_bytes > 0.0 {
-            let dispersion = sample.latest_delay.max(MIN_DISPERSION);
-            let train_rate = TRAIN_MARGIN * sample.train_bytes / dispersion;
-            if self.train_rate == 0.0 && self.allowance == 0.0 {
-                // A kept rate may have queued the whole flight ahead of the train.
-                self.rate =
-                    self.rate.min(if self.is_rate_kept { sample.flight_bytes / dispersion } else { train_rate });
+            let train_rate = TRAIN_MARGIN * sample.train_bytes / sample.latest_delay.max(MIN_DISPERSION);
+            if self.train_rate == 0.0 && self.allowance == 0.0 && !self.is_rate_kept {
+                self.rate = self.rate.min(train_rate);
             }
             self.train_rate = self.train_rate.max(train_rate);
             // A start on a long path stays far below the capacity for long enough to meet random losses.
@@ -321,7 +325,6 @@ mod tests {
             queue_delay: 0.0,
             latest_delay: dispersion,
             train_bytes: 2.0 * PACKET,
-            flight_bytes: 3.0 * PACKET,
             max_rise: Some(dispersion),
             interval: RTT,
             byte_count: estimator.rate * RTT,

@@ -48,6 +48,9 @@ const CAP_LEAD: f64 = 1.5;
 const QUEUE_MEMORY: f64 = 15.0;
 /// A rise in delay by this part of a round from one report to the next is a step.
 const MIN_STEP: f64 = 0.125;
+/// A report that takes this many RTTs and this long has needed more than one retransmission timeout.
+const LATE_REPORT_RTTS: f64 = 3.0;
+const LATE_REPORT_MARGIN: f64 = 0.2;
 /// A link that reaches this part of its shares of a port without a queue of its own follows the port's rate.
 const FOLLOW_FRACTION: f64 = 0.9;
 /// A link of unknown capacity sends this many packets at once, unless its path is long and therefore likely to be slow.
@@ -221,7 +224,7 @@ impl RateController {
             && (now - self.last_sent.sent_at.max(self.limited_at)).as_secs_f64() > self.estimator.get_round();
         // A small share can leave seconds between two records of a backlog.
         if !is_blocked && (has_paused || (self.is_idle(now) && !(has_backlog && self.is_port_limited()))) {
-            self.resume(now);
+            self.resume(now, has_backlog);
         }
         let Some((size, ends_burst)) = self
             .pacer
@@ -248,7 +251,7 @@ impl RateController {
         elapsed_rounds >= min_rounds || unrequested_bytes >= self.window / 2.0 || would_block
     }
 
-    fn resume(&mut self, now: Instant) {
+    fn resume(&mut self, now: Instant, has_backlog: bool) {
         if self.estimator.is_capacity_known() {
             self.pacer.resume(INITIAL_WINDOW_BYTES.min(self.initial_window), self.estimator.get_capacity());
         } else if !self.is_path_long() {
@@ -260,7 +263,8 @@ impl RateController {
         if self.is_idle(now) {
             self.start_offset = self.last_reported.end_offset;
             self.baseline.restart(now);
-            self.estimator.restart(true);
+            // A backlog has waited for reports, so the path has failed or slowed. Only on a long one is a start too costly.
+            self.estimator.restart(!has_backlog || self.is_path_long());
         }
         self.last_sent.sent_at = now;
         self.set_limits(now, self.estimator.rate);
@@ -394,6 +398,12 @@ impl RateController {
         self.pacer.coarse_burst.record_report(is_enabled, record.train_bytes.into(), delays.burst_span.into());
     }
 
+    /// Called before [`Self::handle_report`], also for delays that look like a retransmission, as a slow link's do.
+    pub fn check_kept_rate(&mut self, record: &SentRecord, delays: Delays) {
+        let flight_bytes = record.end_offset.saturating_sub(self.start_offset) as f64;
+        self.estimator.check_kept_rate(flight_bytes, f64::from(delays.latest_above_min) * 1e-6);
+    }
+
     pub fn seed_baseline(&mut self, pings: PingBaseline, delays: Delays) {
         self.baseline.seed(pings, delays);
     }
@@ -439,7 +449,6 @@ impl RateController {
             interval: (record.sent_at - previous.sent_at).as_secs_f64(),
             byte_count: (record.end_offset - previous.end_offset) as f64,
             train_bytes: if delays.is_some() { record.train_bytes.into() } else { 0.0 },
-            flight_bytes: record.end_offset.saturating_sub(self.start_offset) as f64,
             was_backlogged: record.underuse_count == previous.underuse_count,
             was_limited: (record.sent_at - self.limited_at).as_secs_f64() < self.estimator.get_round(),
         };
@@ -453,6 +462,10 @@ impl RateController {
         let delay = sample.latest_delay.min(delay + PACKET / rate);
         let predicted_delay = (delay + in_flight_bytes / rate - rtt).max(0.0);
         self.set_limits(now, self.estimator.get_pacing_rate(predicted_delay, self.estimator.get_round()));
+        // Such a late report describes the path as it was, and the capacity may have dropped since.
+        if rtt > LATE_REPORT_RTTS * self.estimator.get_rtt() + LATE_REPORT_MARGIN && !self.is_cpu_busy() {
+            self.window = self.window.min(INITIAL_WINDOW_BYTES);
+        }
         tracing::trace!(event = "report", pacing_rate = self.pacer.rate(), in_flight_bytes, estimator = ?self.estimator);
     }
 

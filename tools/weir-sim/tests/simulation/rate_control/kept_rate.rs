@@ -47,8 +47,9 @@ fn measure_writes(link: &str, seed: u64, size: u64, interval: Duration, count: u
 
 #[test]
 fn a_burst_after_a_pause_needs_no_further_round_trip() -> TestResult {
-    for (seed, interval) in (0..).zip([millis(700), seconds(2)]) {
-        let delays = measure_writes("rate=20 delay=40 queue=500", seed, 30_000, interval, 20)?;
+    // After a long pause, the first flight is limited to two initial windows.
+    for (seed, (interval, size)) in (0..).zip([(millis(700), 30_000), (seconds(2), 22_000)]) {
+        let delays = measure_writes("rate=20 delay=40 queue=500", seed, size, interval, 20)?;
         // A second flight would arrive after 120 ms.
         assert!(delays[delays.len() / 2] < millis(110), "interval = {interval:?}: {delays:?}");
     }
@@ -81,10 +82,51 @@ fn a_kept_rate_is_given_up_if_the_link_has_become_slow() -> TestResult {
             simulation.run_for(duration)?;
             Ok::<_, Failure>(Duration::from_micros(simulation.get_stream(keystrokes).latency_micros.max()))
         };
-        // The first flight of 128 packets takes 310 ms, and the old rate's window would take 7 s.
+        // The old rate's window would take 7 s.
         let (first_delay, later_delay) = (measure_longest_echo(seconds(3))?, measure_longest_echo(seconds(3))?);
         assert!(first_delay < millis(700) && later_delay < millis(200), "{first_delay:?}, {later_delay:?}");
     }
+    Ok(())
+}
+
+/// Returns the keystrokes' median and longest round trips in the next 10 s.
+fn measure_echoes(simulation: &mut Simulation, keystrokes: StreamHandle) -> Result<[Duration; 2], Failure> {
+    simulation.reset_latencies(keystrokes);
+    simulation.run_for(seconds(10))?;
+    let latencies = &simulation.get_stream(keystrokes).latency_micros;
+    Ok([latencies.value_at_quantile(0.5), latencies.max()].map(Duration::from_micros))
+}
+
+#[test]
+fn a_link_that_has_become_very_slow_in_a_pause_gets_no_lasting_queue() -> TestResult {
+    for (seed, rate_mbit) in (0..8).zip([30, 200].into_iter().cycle()) {
+        let (mut simulation, client, keystrokes) = start_typing(&format!("rate={rate_mbit} delay=40 queue=500"), seed)?;
+        measure_download(&mut simulation, client, 15_000_000)?;
+        simulation.run_for(seconds(1))?;
+        simulation.update_port(client, |_| "rate=0.3 delay=40 queue=5000".parse().unwrap());
+        simulation.run_for(seconds(3))?;
+        simulation.add_stream(StreamPlan::download(client, 0, 1 << 40));
+        let [_, longest] = measure_echoes(&mut simulation, keystrokes)?;
+        let [later_median, _] = measure_echoes(&mut simulation, keystrokes)?;
+        assert!(longest < seconds(2) && later_median < millis(400), "seed {seed}: {longest:?}, {later_median:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn late_reports_do_not_refill_the_queue_after_a_drop_in_capacity() -> TestResult {
+    let mut medians = Vec::new();
+    for seed in 0..5 {
+        let (mut simulation, client, keystrokes) = start_typing("rate=20 delay=40 queue=1000", seed)?;
+        for plan in [StreamPlan::download, StreamPlan::upload] {
+            simulation.add_stream(plan(client, 0, 1 << 40));
+        }
+        simulation.run_for(seconds(5))?;
+        simulation.update_port(client, |link| link.with_rate_mbit(0.5));
+        medians.push(measure_echoes(&mut simulation, keystrokes)?[0]);
+    }
+    medians.sort();
+    assert!(medians[2] < millis(500), "{medians:?}");
     Ok(())
 }
 
