@@ -5,6 +5,8 @@ delay law holds the queue at 1 to 20 ms, or a few packets on a slow link. A cap 
 refutes. Several plain connections carry the rate under loss ([bulk-connection.md](bulk-connection.md)), and their Reno windows
 compete with other TCP. The simulator runs all of it.
 
+[kept-rate.md](kept-rate.md) has since added the kernel's windows and loss counts, and a rate that outlives pauses.
+
 `access-link` on real sockets, 60 s, seeds 31 / 32 / 33, both versions in turn, 25 trials at a time on 32 vCPUs. Each cell is the
 keystrokes' p99 round trip in ms, then goodput in % of capacity. In the third new run the vCPUs waited 214 s for their host, against
 under 2 s in the other five, which added about 35 ms to every p99. The new version precedes the four commits that end with `7862a69`.

@@ -50,7 +50,7 @@ Found by CI: on a loaded machine, `windows_grow_on_a_satellite_link` and `downlo
 
 ## Still open
 
-- At an RTT of 700 ms, a move still costs 9 to 12 s, which `rate_control::known_issues::a_move_on_a_long_path_keeps_the_rate` shows. 19 of the 102 runs made a planned move, against 30 of 34 before.
+- At an RTT of 700 ms, a move still costs 5 to 6 s in the simulator at 20 Mbit/s ([kept-rate.md](../kept-rate.md)), which `rate_control::known_issues::a_move_on_a_long_path_keeps_the_rate` shows. 19 of the 102 runs made a planned move, against 30 of 34 before.
 - The download still misses 60 s if the CPUs stay saturated throughout.
 - In the run of 57 s, the entry link stayed at about 1 MB in flight for 30 s, with a pacer that allowed three times that. The limit was not found. It is about the short lane's largest window.
-- Connectors and clients do not ask their kernels, so they keep a spurious cap. So does a relay on a short path, or after a link's first.
+- A Linux kernel's counts now prevent a spurious cap, in place of its reversal. On other systems and behind a proxy, one can still be set.
