@@ -90,7 +90,8 @@ RTTs and 200 ms late releases nothing, which alone took the second case from 1,1
 5. **Ignoring losses beside a queue without the kernel's counts** let policers drop 5 to 12%, since their recoveries look like a queue.
 6. **A larger queue target under loss** gained two points of goodput at 3%, for 10 ms of p99.
 7. **A smaller window for fades** took Verizon's p99 from 285 to 269 ms, and Wi-Fi's goodput from 77 to 50%. Adding the reports' mean
-   lateness restored Wi-Fi, and made Verizon's 331 ms.
+   lateness restored Wi-Fi, and made Verizon's 331 ms. The smaller window now applies only to a transfer, for 8 s after a queue of half an
+   RTT. That takes drawn varying rates from 134 to 121 ms, and costs cellular links one or two points of goodput.
 8. **Dialing the first bulk connection at 128 KiB** instead of 32 KiB raised the pauses over 5 s at 128 kbit/s from 17 to over 26 of 200.
 9. **Ending competition under heavy loss** left 76 of 370 interruptions of 20 clients behind a 2 Mbit/s router, but starved one link in 24 beside CUBIC. Holding such a
    link to 80% of its delivered rate left 100, and cost drawn links six points of goodput.
@@ -105,4 +106,7 @@ The code of these attempts was a few lines behind temporary switches, and is not
 - **A link that is dialed behind CUBIC's full queue** never sees the base delay, and gets a tenth of a share in about 1 of 60 trials. The
   client's other links know that base.
 - **Behind one router** the first flights of 20 links overflow the queue, and their base delays then creep up, since no drain empties it.
+  Each then competes with up to 11 connections, and goodput is 15 to 19%, after 33% before this work. A prototype used one connection and
+  dialed none while a flight of under ten packets had lost 8 of the last 50. It had 132 interruptions instead of 369 and 51% goodput, and
+  left the share beside CUBIC alone. It has not been through the test suite.
 - **A site's port** is unchanged: [its open points](shared-bottleneck.md#open) remain.

@@ -17,6 +17,9 @@ const MAX_LEAD: f64 = 3.0;
 const MIN_GROWTH: f64 = 0.01;
 /// Fast growth stops at this part of the rate that trains show.
 const TRAIN_MARGIN: f64 = 0.92;
+/// A queue of half an RTT, and at least this long, shows a drop in capacity. It is remembered for `FADE_MEMORY`.
+const MIN_FADE_DELAY: f64 = 0.03;
+const FADE_MEMORY: f64 = 8.0;
 /// Hosts cannot time a train more precisely.
 const MIN_DISPERSION: f64 = 0.0002;
 /// While trains show this many times the rate, it grows twice as fast as the kernels' windows, which then set the pace.
@@ -77,6 +80,8 @@ pub(super) struct Estimator {
     pub weight: f64,
     /// The rounds since a queue has last exceeded the target.
     pub empty_round_count: f64,
+    /// For how much longer a recent fade makes another one likely.
+    pub fade_time: f64,
     /// The mean of each report's largest rise in delay. It does not depend on this link's own errors of rate.
     jitter: f64,
     /// The fraction by which the rate grows in a round with an empty queue, unless `get_min_growth` is more.
@@ -102,6 +107,7 @@ impl Estimator {
             allowance,
             weight: 1.0,
             empty_round_count: f64::INFINITY,
+            fade_time: 0.0,
             jitter,
             growth,
             train_rate,
@@ -220,6 +226,8 @@ impl Estimator {
         let excess = self.queue_delay - self.allowance;
         let standing_excess = excess - rise.max(0.0);
         self.empty_round_count = if standing_excess > target { 0.0 } else { self.empty_round_count + round_fraction };
+        let is_fade = standing_excess > target + MIN_FADE_DELAY.max(self.path_rtt / 2.0);
+        self.fade_time = if is_fade { FADE_MEMORY } else { self.fade_time - sample.interval };
 
         let arrival_time = (sample.interval + rise).max(0.0);
         let average = |rate: f64, memory: f64, time: f64| (rate * memory + sample.byte_count) / (memory + time);

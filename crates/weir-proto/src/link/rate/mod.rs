@@ -488,7 +488,9 @@ impl RateController {
         };
         self.pacer.set_rate(now, pacing_rate.max(MIN_RATE).min(max_rate), train_length);
         let queue_delay = estimator.allowance + estimator.get_target() + self.get_slack();
-        let feedback_delay = estimator.path_rtt + 1.5 * estimator.get_round() / REPORTS_PER_ROUND;
+        // All that is in flight queues in a fade, so a transfer that has just had one keeps no margin for late reports.
+        let report_count = if estimator.fade_time > 0.0 && self.is_transfer { 0.75 } else { 1.5 };
+        let feedback_delay = estimator.path_rtt + report_count * estimator.get_round() / REPORTS_PER_ROUND;
         self.window = estimator.rate.min(max_rate) * (feedback_delay + queue_delay) + PACKET + self.pacer.get_sizes().1;
         let delivered_bytes = (self.last_reported.end_offset - self.start_offset) as f64;
         self.window = self.window.min(self.initial_window.min(estimator.get_unconfirmed_window()) + delivered_bytes);
