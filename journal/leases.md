@@ -92,3 +92,27 @@ Counting a client's heartbeats as proof that a lone relay was not cut off would 
 its backbone would then report a shortage too, and a client on a long path with no other entry could be reset before its dial refutes that.
 
 A connector's sweep for expired credentials visited every session each 5 s, the parked ones too. It now starts only when a circuit's credential has expired.
+
+## A second measurement
+
+The events of the first table, on three shared vCPUs, one run each. Those under load have 2,000 clients and the `quick` profile.
+
+| Event | Streams lost |
+|---|---|
+| A hotel link is out for 90 s | None. An echo returns 0.82 s after the link |
+| The access network answers with RST for 6 s | 0 of 4 |
+| A firewall allows one region, and two of its relays are cut off | 0 of 8 |
+| A site is cut off for 5 or 10 s; for 10 s under load | 0 of 4 each; 0 of 8,104 |
+| A connector pauses for 6 s, under load | 0 of 7,951 |
+| All relays are cut off for 10 s, under load | 0 of 8,100, but the keystroke p99 was 7 s at the end, 30 s later. The clients' process was 3.5 s late |
+
+During the site's outage, the relays built 4,190 hops in 10 s, against 10,228 before parked sessions waited for a notification. Both include the first builds after the failure, and new opens.
+
+| Fresh seeds of the simulator | Count | Lost a stream outside the rule | Other failures |
+|---|---|---|---|
+| cc871e39 | 30,000 | 0 | Delays. Most were the checker's, which allowed no reset after the lease's end |
+| With [both ends' reports](breaks.md), on two commits | 18,000 | 0 | 0 |
+| The same with upgrades | 18,000 | 0 | 4 floods of dials by a standby, and 2 errors of the checker. Both are fixed |
+| dd1e6fc3 | 12,000 | 0 | 1 delay of 16 s |
+
+That is 48,000 after the changes, on four commits, and far from the aim of 200,000 on one. A seed takes about 0.15 CPU-seconds.
