@@ -131,12 +131,12 @@ impl Engine {
     }
 
     /// The client of an unused session does not watch its entry relays, and relies on a standby for the report of a break.
-    /// So the connector repeats the last `Break` with the id of one that it has lost, which reports no stream.
+    /// So the connector sends a `Break` for no stream, with the last number and the id of one that it has lost.
     fn announce_standby_loss(&mut self, now: Instant, key: SessionKey, subflow: u32, cause: &Teardown) {
         let session = &mut self.sessions[key];
         let is_unused = !session.streams.is_empty() && !session.is_in_use(now);
         if !self.is_client && is_unused && cause.reason == Reason::RelayLinkLost {
-            let (number, stream_limit) = session.last_break;
+            let (number, stream_limit) = (session.last_break.0, 0);
             session.push_report(&Signal::Break(Box::new(Break {
                 number,
                 subflow,

@@ -130,6 +130,20 @@ fn apply_step(ends: &mut [End; 2], now: Instant, step: Step) {
     informed_end.into_iter().for_each(|end| ends[end].informed_at = now);
 }
 
+#[test]
+fn a_lost_standby_interrupts_no_stream_at_the_client() {
+    let (mut ends, start) = ([End::new(true), End::new(false)], Instant::ZERO + Duration::from_secs(100));
+    let now = start + Duration::from_secs(100);
+    apply_step(&mut ends, start, Step::Open);
+    // The client's last break was that of a subflow which it had left, and so covered no stream.
+    for (end, last_break) in ends.iter_mut().zip([(2, 0), (1, 1)]) {
+        end.engine.sessions[end.key].last_break = last_break;
+    }
+    [Step::Fail(CONNECTOR, 1), Step::Flush(CONNECTOR)].into_iter().for_each(|step| apply_step(&mut ends, now, step));
+    assert!(ends[CLIENT].engine.sessions[ends[CLIENT].key].subflows[1].is_reported);
+    assert_eq!(ends[CLIENT].interruptions, [(Instant::ZERO, None)]);
+}
+
 proptest! {
     #![proptest_config(crate::create_property_config(10_000))]
 
