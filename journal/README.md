@@ -32,6 +32,7 @@ Each entry is one design decision: the problem, every option with its numbers, a
 - [Shares by identity](identity-shares.md)
 - [Sharing a relay's bandwidth limit](bandwidth-limit.md)
 - [Rate control](congestion-control.md)
+- [Keeping a link's rate](kept-rate.md)
 - [One controller for a connector's port](shared-bottleneck.md)
 - [How many TCP connections a link has](bulk-connection.md)
 - [Waiting behind a session's own transfers](bulk-window.md)

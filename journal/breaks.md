@@ -67,3 +67,9 @@ In the simulator, 120 seeds with 120 streams each, and every host in stalls of 1
   that has not answered for 10 s is a break, and its `Break` waits in the same queues. In the cases that were read, the far end
   logged it when it arrived, or had closed the stream by then.
 - On a full CPU, those timeouts destroy and rebuild circuits that are only slow, which adds to the load.
+
+## The notice of a lost standby
+
+[Quiet links](quiet-links.md) have the connector name a lost standby in a `Break`, which first repeated its last `stream_limit`. After a planned move the
+client's own last limit can be 0, so it took the notice for further streams, and reported a break alone. The property test missed it, and
+`interrupted_drains` of the promise check found it. The notice now has a limit of 0.

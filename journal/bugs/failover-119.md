@@ -18,4 +18,11 @@ Found by a model developer, with the simulator's seeds from 700000000. None was 
 
 **Still open.** 700040292 and 700144730 have the same delays as before. The other three delays are within their classes or gone, by a change of timing only.
 
+**Seed 19610** passed until links kept their rate, and is now an expected failure. One of three relays carries 64 kbit/s for 11.7 s, and data waits
+15.3 s, where its class allows 15. The client dials three bulk connections to that relay within a second. Dialing only one until it has opened fixed
+the seed, and failed two tests of long paths and one of many opens. Doing so only below 32 KiB still failed the last, with 3.15 s against 3. Neither is in.
+
+With other timings of the same code, two stuttering relays paused a stream for 5.85 s against 5, and 30% loss at the last relay a download for 2.4 s
+against 1.5. Those tests pass again by a change of timing only.
+
 **Test.** The simulator's `seeds::known_issues::no_random_scenario_fails_outside_the_known_classes` asserts which of the nine seeds fail.

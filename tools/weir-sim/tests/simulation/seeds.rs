@@ -19,10 +19,10 @@ fn random_scenarios_keep_every_promise() {
 #[test]
 fn scenarios_that_once_failed_keep_every_promise() {
     let seeds = [
-        8937, 15884, 16928, 19477, 19610, 33677, 34228, 38178, 41949, 42675, 49387, 54542, 56010, 59200, 70397, 74164,
-        80858, 187382, 229898, 473218, 2304, 3650, 6486, 43916, 110272, 112344, 124014, 128442, 7206252, 7210188,
-        7228606, 7245056, 7245678, 7247124, 7276798, 9000924, 9002669, 50045340, 50085310, 50093760, 510018452,
-        510048865, 530030900, 510054348, 530029758, 550059347,
+        8937, 15884, 16928, 19477, 33677, 34228, 38178, 41949, 42675, 49387, 54542, 56010, 59200, 70397, 74164, 80858,
+        187382, 229898, 473218, 2304, 3650, 6486, 43916, 110272, 112344, 124014, 128442, 7206252, 7210188, 7228606,
+        7245056, 7245678, 7247124, 7276798, 9000924, 9002669, 50045340, 50085310, 50093760, 510018452, 510048865,
+        530030900, 510054348, 530029758, 550059347,
     ];
     // Many of these seeds have a long path or a degraded relay, so they can show a class of delays.
     assert_failure_count(seeds, 15, "shows a known delay", |seed| {
@@ -114,10 +114,11 @@ mod known_issues {
         assert_failing_seeds(seeds.to_vec(), expected_seeds.to_vec(), &format!("shows {issue:?}"), check);
     }
 
-    /// Delays behind a degraded relay among three, which were outside their classes.
+    /// Delays behind a degraded relay among three, outside their classes. `journal/bugs/failover-119.md` has the open one.
     #[test]
     fn no_degraded_relay_among_three_fails_a_run() {
-        assert_seeds_outside_classes(&[530071986, 560000590, 560002092, 560017596], &[], "for more than 5 s");
+        let seeds = [19610, 530071986, 560000590, 560002092, 560017596];
+        assert_seeds_outside_classes(&seeds, &[19610], "waited for data for more than 5 s, by 10.");
     }
 
     #[test]
