@@ -194,6 +194,11 @@ class Network:
         path = json.loads(self.run_command(client, "status", "--json"))["sites"][0][f"{kind}_path"]
         return [*path["relays"], path["connector"]] if path else []
 
+    def read_connectors(self, client: str) -> list[str]:
+        """Returns the connector of each session. After a connector's pause, new streams use a second one."""
+        sites = json.loads(self.run_command(client, "status", "--json"))["sites"]
+        return [site["active_path"]["connector"] for site in sites if site["active_path"]]
+
     def join_logs(self, record: Record) -> None:
         """The service's peer address selects the connector's `stream_opened`, whose id selects the other lines."""
         events: dict[tuple[str, str], list[Event]] = defaultdict(list)

@@ -146,7 +146,8 @@ class Fault:
     refusal_seconds: float = OPEN_SECONDS  # The longest such wait.
     recovery_seconds: float = math.inf  # Streams that open this long after the fault must avoid it.
     kill_delay_seconds: float = 0.0  # From `started_at` to a kill within an upgrade. It extends no deadline.
-    # They moved on or off the relay after `clients` was read, so they may report the fault, and need not.
+    # They moved on or off the relay after `clients` was read, or have a further session at the connector, so they may
+    # report the fault, and need not.
     moved_clients: list[str] = field(default_factory=list)
 
     def get_kill_time(self) -> float:
