@@ -20,6 +20,7 @@ Each entry is one design decision: the problem, every option with its numbers, a
 - [Paths that stay short, and standbys that share a region](path-selection.md)
 - [How relays find degraded relays and links](link-health.md)
 - [Staying calm when every host stalls](stability.md)
+- [Many clients behind one long queue](shared-queue.md)
 - [Fair admission of new streams](fair-admission.md)
 - [Overload control: refuse early, and let clients wait](overload-control.md)
 
@@ -33,7 +34,9 @@ Each entry is one design decision: the problem, every option with its numbers, a
 - [Sharing a relay's bandwidth limit](bandwidth-limit.md)
 - [Rate control](congestion-control.md)
 - [Keeping a link's rate](kept-rate.md)
+- [Starts that spare keystrokes, and repairs under loss](transfer-start.md)
 - [One controller for a connector's port](shared-bottleneck.md)
+- [Many clients behind one slow router](crowded-links.md)
 - [How many TCP connections a link has](bulk-connection.md)
 - [Waiting behind a session's own transfers](bulk-window.md)
 - [Priorities within a round, and a saturated relay](round-priorities.md)
@@ -50,6 +53,7 @@ Each entry is one design decision: the problem, every option with its numbers, a
 
 ## Relays and endpoints
 
+- [The layout of weir-proto, and its count of timers](layout.md)
 - [Event loop and kernel TCP](event-loop.md)
 - [The forwarding path](forwarding-path.md)
 - [Cost per packet](packet-cost.md)
@@ -73,11 +77,13 @@ Each entry is one design decision: the problem, every option with its numbers, a
 
 - [The controller](controller.md)
 - [The controllers' log](control-log.md)
+- [Enrollments at 400,000 devices](enrollment-rate.md)
 - [Single sign-on](single-sign-on.md)
 - [SCIM](scim.md)
 - [The web console, and client defaults](console.md)
 - [One access record](access-record.md)
 - [Distributing the directory](directory-distribution.md)
+- [A client holds only its own services](client-services.md)
 - [Signed bytes, typed records and a Merkle trie](signed-records.md)
 - [Proving that a connector is not revoked](endorsements.md)
 - [Staff lists: a schema instead of guesses](staff-lists.md)
@@ -85,6 +91,7 @@ Each entry is one design decision: the problem, every option with its numbers, a
 ## Tests and measurements
 
 - [Continuous integration](continuous-integration.md)
+- [The independent check of the promises](promise-check.md)
 - [Simulator](simulator.md)
 - [Network emulator](network-emulator.md)
 - [One scenario runner](scenario-runner.md)
@@ -94,4 +101,5 @@ Each entry is one design decision: the problem, every option with its numbers, a
 - [What grows faster than the network](growth.md)
 - [The whole load on separate machines](separate-machines.md)
 - [The brief's full size with protocol 3](full-size.md)
+- [Where the time goes at full size](time-use.md)
 - [What the fixes of 0.2.0 cost](cost-of-fixes.md)

@@ -20,4 +20,16 @@ Filling 10 million rows took 933 s on SQLite and 403 s on PostgreSQL, on a busy 
 
 **Wrong guess.** Forcing a query by user and service onto the user's index suits SQLite, which has no statistics. On PostgreSQL it took 2 s for the busiest user and a rare service, and the planner's own choice takes 0.03 s.
 
-**Found on the way.** A successor that failed before it took over would have looked like a crashed connector, so it writes nothing until then. One client's refused opens can fill the spool during an outage of the controllers, which then shows as a gap for everyone.
+**Found on the way.** A successor that failed before it took over would have looked like a crashed connector, so it writes nothing until then.
+
+**Damage.** A flipped bit in a name or a count still decoded, and gave a wrong row. Each file now ends with a CRC-32 from `crc32fast`, so it gives a gap.
+
+**One user's flood.** While no controller worked, one client's refused opens could fill the spool, and everyone's later rows were lost.
+
+| Option | Why not, or why |
+|---|---|
+| Limit or merge refusals | Accepted opens fill it as well, and a merged row needs a count in the schema |
+| A fixed quota for each user | It drops a busy user's rows from a spool that has room |
+| **A user may fill as much as is still free** | Chosen. One user gets half of the spool, and N get N/(N+1). Nothing is counted below a sixteenth of the limit |
+
+The dropped entries get their sequence numbers once in 20 s, and `complete_until` waits at the first of them. Numbering them at each flush would give four files and four gap rows a second.

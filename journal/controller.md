@@ -115,6 +115,8 @@ Each was found by using 05f4764 as an operator would.
 
 The same window makes `list` say `unknown` in place of `token-expired`, `expired` or `revoked`. A re-enrollment now publishes its groups, which is how a restored database tells it from a revocation.
 
+**An `init` that was killed before its commit** left `network-key`, which blocked its repetition. A key beside an empty database cannot simply be replaced, since that is also what a lost database looks like. The key is now `network-key.new` until the commit, and a repetition continues with it.
+
 **Half of the relays** ended a catch-up. With three old disks of six and the other three paused, the controller confirmed the old directory to the old relays. It now takes more than half, and a relay without a directory is not counted.
 
 **Admin credentials** never expired and outlived `retire-keys`. An expiry in the database row alone would lock out an active admin after a restoration, so the certificate has a signed issue time and any command renews it. Unlike a node's, it has no grace period and no renewal after retirement. Certificates of 0.1.0 count from the schema's upgrade.

@@ -128,3 +128,63 @@ A 1 kB request takes 1.3 ms by a forward and 1.7 to 1.9 by SOCKS5 or CONNECT, wh
 `weir connect` takes 5.9 ms. Its trace shows process startup and two control requests, and no single large cost, so it
 was left. The p99 of 100 kB requests was 20 to 34 ms on every interface, in runs of about 150 requests that start with
 a cold circuit, and the library's p99 for 1 kB was 44 to 64 ms. Neither was investigated.
+
+## Figures of earlier versions
+
+These were the manual's page until they were older than the code. The figures are from a quiet virtual AMD EPYC (Zen 3) with 32 vCPUs and Linux 7.3, on loopback, with every byte verified.
+The peers are HAProxy 2.6.12, as a chain of three TLS hops, and Tor 0.4.9.11. Each figure is the median and range of
+three runs, and each ratio is to the peer in the same run. Apart from those of the connector's workers, they are of wire protocol 1, and predate two more changes: the layers used AEGIS-128X2, which
+was no faster than today's AEGIS-128L, and `weir connect` sent with BBR instead of Reno.
+
+| Case | Target | Measured | |
+|---|---|---|---|
+| One download, by each interface | 1.5 × HAProxy | Medians of 1.58 to 1.92 × | Met; five interfaces missed it in one run |
+| One upload, by each interface | 1.5 × HAProxy | Medians of 1.58 to 2.02 ×, and 1.44 × by `weir connect` | Missed by `weir connect`; three others missed it in one run |
+| Relay CPU per circuit built | Half of Tor's | 139 µs (127 to 146), 0.52 × (0.48 to 0.56) | Missed |
+| Streams opened per second, one connector | 20,000 | 9,400 with [four workers](#connector-workers) | Missed |
+| Echo on an idle path, p99 | At most HAProxy's | 1.25 ms (1.14 to 1.29), 0.88 × (0.85 to 0.89) | Met |
+
+### Each interface
+
+A transfer is one stream for 2 s. The last two columns are the median time of a request on a new stream, from the connect
+to the reply's last byte, at 50 requests a second, with all interfaces running at once on 4 CPUs each.
+
+| Interface | Download, Gbit/s | × HAProxy | Upload, Gbit/s | × HAProxy | 1 kB, ms | 100 kB, ms |
+|---|---|---|---|---|---|---|
+| SOCKS5 | 6.94 (6.03 to 7.07) | 1.92 (1.32 to 1.99) | 6.04 (5.86 to 6.54) | 1.69 (1.35 to 2.09) | 1.7 (1.7 to 1.9) | 2.8 (2.7 to 2.8) |
+| Forward | 6.82 (6.57 to 6.87) | 1.85 (1.51 to 1.88) | 5.67 (5.59 to 6.47) | 1.58 (1.29 to 2.07) | 1.3 (1.2 to 1.3) | 2.1 (2.1 to 2.4) |
+| HTTP CONNECT | 6.73 (6.68 to 6.79) | 1.85 (1.46 to 1.93) | 5.74 (5.69 to 5.93) | 1.66 (1.31 to 1.83) | 1.9 (1.7 to 2.0) | 2.9 (2.5 to 3.0) |
+| Plain HTTP request | 6.88 (6.48 to 6.90) | 1.88 (1.42 to 1.97) | 7.22 (6.31 to 7.60) | 2.02 (1.76 to 2.02) | 1.6 (1.5 to 1.7) | 2.6 (2.5 to 2.6) |
+| `weir connect` | 6.30 (5.72 to 6.71) | 1.64 (1.47 to 1.71) | 5.17 (5.03 to 5.87) | 1.44 (1.36 to 1.61) | 5.9 (5.2 to 6.0) | 6.8 (6.6 to 7.0) |
+| Library | 6.30 (5.83 to 6.67) | 1.58 (1.46 to 1.81) | 7.16 (6.37 to 7.28) | 1.78 (1.68 to 2.29) | 1.5 (1.4 to 1.6) | 2.4 (2.3 to 2.5) |
+| HAProxy chain | 3.68 (3.49 to 4.56) | | 3.58 (3.13 to 4.33) | | 51.3 (49.8 to 56.9) | 50.9 (40.5 to 51.2) |
+
+The client's one thread limits a transfer, and the relays are about 80% busy. `weir connect` starts a process for each
+request. HAProxy makes new TLS connections for each.
+
+### Building circuits
+
+Eight clients keep 50 builds in flight each, through three relays, and open no stream. Tor's relays take 263 µs (259 to
+267) per circuit, as the mean of the three positions. About half of Weir's time is X25519. Weir's relays also forward the
+connector's handshake and the session's activation, which Tor does not have. A connector takes 245 µs (240 to 246).
+
+### Connector workers
+
+`scenarios/connector-workers.toml`, one run each, built without LTO. Workers divide the connector's links, so relays with
+few workers leave some idle.
+
+| | One worker | Four workers | Four replicas |
+|---|---|---|---|
+| Download, Gbit/s | 6.0 | 19.4 | 18.4 |
+| Upload, Gbit/s | 5.4 | 16.7 | 20.4 |
+| Opens per second | 5,500 | 9,400 | 13,100 |
+
+### Memory after a peak
+
+RSS in MiB before the load, at its peak and 30 s after it, with 8,000 clients, 12,000 streams and 1 Gbit/s offered
+through three relays and one connector. These three runs are from a shared Zen 5 machine.
+
+| | Before | Peak | After | Descriptors before and after |
+|---|---|---|---|---|
+| Connector | 18 | 123 to 142 | 27 to 28 | 15; 17 to 18 |
+| Relay | 18 | 69 to 77 | 23 to 30 | 20 to 21; 22 to 25 |

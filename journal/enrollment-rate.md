@@ -32,10 +32,29 @@ Three runs of each version, all at once on separate cores of a quiet AMD EPYC, w
 
 The callers share those cores, and no longer decode the directory, which a real device does on its own CPU. Part of the gain in rate is therefore theirs. The services' generated names also compress better than real ones.
 
+## Revocations and memory
+
+The targets are 5 ms for a keystroke and 20 MiB for a relay's directory. These figures are from a machine whose load average was 55 to 115 on 32 vCPUs.
+
+| Change | Its own gain |
+|---|---|
+| Each table keeps the keys of its last 1,024 changes, so a recent delta needs no scan | Cutting one takes 2 µs at any size. A scan of 12,000 services and 40,000 identities takes 390 µs |
+| The cache's writer verifies only the newest change, instead of all since the last whole save | Not measured alone |
+| The writer shares the node's copy of the directory, and the heap is trimmed after a large save | With 12,000 services that have a host, a relay's anonymous memory fell from 46 to 23 to 26 MiB |
+| A node adopts the directory that its poll has verified, instead of applying the update again, and the index needs fewer temporary buffers | Its heap's peak fell from 39 to 46 MiB to 27 to 38 MiB |
+| A decoded table inserts every second key last, which fills its B-tree's nodes | 12,000 such services take 8.6 MiB of heap instead of 10.7, and with 40,000 revocations 16.2 instead of 21.3 |
+
+Before all of this and the service index, that relay had 23.5 to 30.2 MiB, and now has 20.6 to 23.3, of which 2 are there in an empty network.
+
+**Wrong guess: the scans and the second application were a relay's 3 ms.** It still takes 3.1 to 3.3 ms. Applying a revocation takes 0.07 to 0.08 ms, with 120 services and 400 identities as with 12,000 and 40,000. In a profile, 82% of the time was outside the workers and 43% in the kernel: each revocation costs a new TLS connection for the next poll, and synced writes of the directory and the log.
+
+**Keystrokes: missed where all nodes share one core.** Three relays and a connector then do that work ahead of the keystroke, whose p99 is 5.6 to 7.0 ms. With their other threads on other cores it is 2.0 to 3.3 ms, and at most 6.9 ms, against at most 4.7 to 11 ms without updates. Keeping the poll's connection after a revocation was not built.
+
+**Memory: met for the heap, and borderline for resident memory.** A relay with 12,000 services and 12.0 MiB in use had 22.9 MiB resident. `malloc_info` showed the difference as free space in five of glibc's secondary arenas, whose tops `malloc_trim` does not release. With `MALLOC_TRIM_THRESHOLD_` fixed at 1 MiB, a relay had 15.1 MiB instead of 20.3, in one run each. That is not the default, because its effect on the data path's buffers was not measured. The heap itself passes 20 MiB at about 60,000 revoked or regrouped names beside those services.
+
+On that machine, 1,000 enrollments a second failed or fell short in three of three runs, before the service index as after it. A controller took 1.40 to 1.51 ms for each at 500 a second before, and 1.55 to 1.61 ms after. A SCIM import on one connection took 285 to 328 s there, against 145 to 149 s on the quiet machine.
+
 ## Not reached
 
-- **A client still holds every service.** One hash covers all public records, so a relay cannot prove a subset. The head would need a root for each group beside one for the rest, and a change of a client's groups would need a fetch. Names are the harder part: a host that a hidden service claims must not fall to a visible wildcard, and `denied` must stay distinct from `no such service`.
-- **A revocation delays keystrokes by more than 5 ms** where three relays and both endpoints share one core. Each relay takes 3 ms for it, and rewrites its whole cached directory.
-- **A relay's memory is 42 to 48 MiB**, against about 22 MiB in an empty network, so the directory's target of 20 MiB is missed or only just met.
 - Above its capacity, a controller closes handshakes, and `weir enroll` fails, and must be run again.
 - The log is never compacted. An import of 40,000 users adds about 25 MiB.

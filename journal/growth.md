@@ -130,12 +130,12 @@ run only keep their link.
 
 Left linear: 26 kB/s, or 0.2 Mbit/s, for each of 1,000 relays. Health could have made it a storm, since one degraded relay changes
 the status of each neighbor. Statuses that a change causes are therefore rationed by the size of the network, to about 33 a second
-of each kind. Measurements are in `docs/performance/growth.md`.
+of each kind. [Measurements](#health-reports) are below.
 
 ## Five times the load
 
 One run each. Real processes ran on a quiet 32-vCPU virtual AMD EPYC Zen 3, without LTO, at the commit "Sweep a relay's links and circuits in bounded rounds".
-[The figures](../docs/performance/growth.md#five-times-the-target-load) are in the docs.
+[The figures](#five-times-the-target-load) are below.
 
 - **A relay's share misses by a quarter or more.** Four full cores forward 0.98 Gbit per CPU-second and two 1.31, against 1.77 for one worker at 1.6 Gbit/s.
   Each worker has its own links, so more workers make smaller writes. The profile is flat: 54% kernel, 7.7% of the whole in wakeups, and no function of Weir above 3.5%.
@@ -146,3 +146,113 @@ One run each. Real processes ran on a quiet 32-vCPU virtual AMD EPYC Zen 3, with
   those that have not started, and then redials all of them each second. That was not confirmed: the one profile came too late.
 - **In the simulator, 40,291 of 200,000 streams never opened.** It has one service for each site, and the excess of the two busiest sites over the default
   `max_streams` of two connectors is 40,500 by calculation. The reasons of the refusals were not recorded.
+
+### The same with each role's CPU time
+
+One run each on the quiet Zen 3, at the commit "Mark a saturated relay as congested from rounds of 1 ms". A relay now has a worker for each CPU by default.
+
+- **A relay's share is limited by its CPUs, and the test by the machine.** At 3.38 Gbit/s the busiest relay used 3.8 of its 4 CPUs, at 0.89 Gbit per CPU-second, so 5 Gbit/s
+  would need 5.6. Connectors took 6.8 CPUs and clients 7.9, the machine was 8% idle with 54 runnable threads, and the generator was 18 ms late. The roofline on four full cores is
+  17 Gbit/s, for a forwarder that needs no acknowledgements and has no state for each circuit. The run had 5,032 errors, whose causes were not kept. They may be opens that the
+  [throttle](fair-admission.md#the-mark-that-stayed) refused. The earlier run's count is unknown. A repeat at 041b6b7d carried 3.6 Gbit/s, and all of its 3,734 errors were `open: busy`.
+- **Wrong guess: the rebuilds after a crash delay keystrokes at the relays.** 100 typists in a process of their own had a p99 of 61 ms during the fault and 16 ms from 3 s after it.
+  The others had 2.7 s. Their ten processes each run 1,000 clients on one thread, and were 80 to 100% busy for 15 s. No relay used more than 2.6 CPUs. So the 2.4 s above belong to the test.
+
+## Figures of earlier versions
+
+These were the manual's page until they were older than the code.
+
+### Simulator
+
+```sh
+cargo run --release -p weir-sim -- growth --relays 1000 --clients 400000 --active-percent 50
+```
+
+There are 12 regions, 20 to 170 ms apart, and 9 sites with two connectors each for every 60 relays. Every client keeps
+a link to a relay. An active one also has a second link, an active and a standby circuit, and one open stream that has
+echoed 100 bytes; one stream in 100 sends a keystroke a second. There is no bulk traffic.
+
+Handshakes, signatures and the checks of bytes and reports are all on. Credit and memory are checked after one step in
+1,000. Late and lost streams are counted and do not end the run.
+
+Figures are per relay: the mean, with the maximum in parentheses. Bytes are received plaintext. Each column is one run.
+
+| Relays | 60 | 250 | 1,000 |
+|---|---|---|---|
+| Clients, of which half are active | 40,000 | 100,000 | 400,000 |
+| Idle: links to relays and connectors | 30 (52) | 31 (77) | 31 (92) |
+| Idle: gossip, kB/s | 1.5 | 6.2 | 25.0 |
+| Idle: heartbeats on those links, kB/s | 0.29 | 0.30 | 0.30 |
+| Loaded: circuits | 2,000 (4,791) | 1,200 (3,744) | 1,200 (4,080) |
+| Loaded: links to relays and connectors † | 62 (71) | 146 (199) | 284 (557) |
+| Loaded: heartbeats on those links, kB/s † | 4.0 (4.6) | 9.4 (12.8) | 18.4 (36.2) |
+| Status bytes for one active client's first stream, kB | 11 | 14 | 14 |
+| Streams that opened and echoed | All 20,000 | All 50,000 | All 200,000 |
+| Crash of the busiest relay: streams interrupted, and lost | 2,287, 0 | 2,084, 0 | 1,999, 0 |
+| Its last resumption † | 0.30 s | 0.30 s | 0.30 s |
+| A revocation from one relay to all relays and connectors, against a target of 5 s | 0.22 s | 0.31 s | 0.31 s |
+| The run's CPU time and memory, on one core of a busy virtual AMD EPYC | 3 min, 2 GiB | 10 min, 6 GiB | 58 min, 28 GiB |
+
+† These runs used the gossip and path selection of `f1d33f6`, whose paths could leave the mesh, and whose idle sessions
+all resumed at once. Runs with the present rules give:
+
+| Relays, clients and streams | Loaded: links | Loaded: heartbeats, kB/s | Streams lost | Last resumption |
+|---|---|---|---|---|
+| 250, 100,000 and 50,000 | 111 (159) | 7.1 (10.2) | 0 of 2,010 | 1.2 s |
+| 1,000, 40,000 and 40,000 | 138 (236) | 8.6 (15.2) | Not run | Not run |
+| 1,000, 20,000 and 20,000, with two subflows per session | 126 (222) | 7.5 (13.3) | 0 of 170 interrupted | 1.1 s |
+
+With 1,000 relays the mesh allows a mean of at most 180 links, which a unit test checks.
+
+#### Health reports
+
+The same command then adds 300 ms of RTT or 5% loss at the busiest relay, and times how long others take to know. With 1,000 relays and 20,000
+streams, in one run:
+
+| | Mean (maximum) |
+|---|---|
+| Delay is known after | 2.2 s (2.3) |
+| Loss is known after | 3.0 s (3.0) |
+| Healthy relays blamed | 0 |
+| Gossip per relay during those 12 s, kB/s | 12 and 35, against 26 when idle over a whole status period |
+| 100 relays crash at once: streams lost, and gossip per relay in kB/s | 0, 58 (122) |
+
+### Real processes
+
+```sh
+cargo build --release -p weir -p weir-load
+target/release/weir-load scenario scenarios/growth.toml
+```
+
+The scenario starts the relays in 12 regions on loopback, with one connector for each site. It measures 45 s of idling
+and a revocation, then starts clients and kills the busiest relay. CPU time includes a metrics scrape every 3 s.
+
+The figures are from single runs of wire protocol 1 without LTO on a virtual AMD EPYC: 60 relays on four shared cores with
+five clients for each, and 600 on 30 cores. In the second, the clients' generator was up to 7 s late around the crash,
+so its delays mean little. Its history check found no violation in 14,479 streams.
+
+| Per relay: mean (maximum) | 60 relays | 600 relays |
+|---|---|---|
+| Idle: links to relays and connectors | 45 (63) | 54 (124) |
+| Idle: descriptors | 61 (79) | 70 (140) |
+| Idle: RSS, MiB | 18.6 (19.2) | 26.7 (27.7) |
+| Idle: CPU, % of a core | 0.67 (0.84) | 1.14 (1.73) |
+| Idle: received gossip and heartbeats with TLS, kB/s | 2.2 (2.6) | 13.9 (15.3) |
+| From `weir admin revoke` to the last node | 0.23 s | 0.75 s |
+| Crash: streams interrupted, and lost | 37, 0 | 545, 0 |
+| Its last resumption | 0.98 s | 1.9 s |
+
+Idle links are more than in the simulator because the relays start in turn. A relay links to the peers that it tried
+while they were down, until those links have been unused for 300 s.
+
+### Five times the target load
+
+One run each. The scenarios ran on a quiet 32-vCPU virtual AMD EPYC Zen 3, built without LTO.
+
+| Case | Target | Measured |
+|---|---|---|
+| `relay-share.toml`: 165,000 circuits, four workers on four CPUs | 5 Gbit/s of the mix, added keystroke p99 10 ms | **Missed:** 3.75 Gbit/s and 38 ms. RSS is 332 MiB |
+| The same with two workers, the default | | **Missed:** 2.6 Gbit/s and 31 ms |
+| `relay-crash.toml`: 100,000 circuits | All reported and resumed within 5 s | 50,240 streams reported within 0.61 s and resumed within 1.5 s, none lost. The rebuilds then delay keystrokes by 2.4 s at p99 |
+| `growth.toml --variant 1020,some` | 1,000 relays as processes | **Missed:** they do not start within 200 s |
+| `weir-sim growth --relays 60 --clients 200000` | 200,000 clients and nine sites | **Missed:** 159,709 streams open. The busiest relay has 71,348 circuits, and its crash interrupts 16,653 streams for at most 1.1 s. A revocation takes 0.21 s. The run needs 28 GiB and over an hour |

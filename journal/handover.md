@@ -69,4 +69,10 @@ layer are still in flight on each lane, and would need a boundary.
 | Three commands at once | Three upgrades in turn, since the control socket is handed over too |
 | 1,500 simulator seeds with upgrades among their other faults | No violation |
 
-It has not run under a real systemd, only under the tests' stand-in with the unit's user and commands.
+`scripts/check-systemd` runs the shipped unit under systemd 252, as process 1 of its own namespaces, with only `LimitNOFILE` lowered to the machine's limit.
+Two `systemctl reload`s with a replaced binary, and one with a broken binary, lost none of 1,022 streams. The main process stayed the same, and the unit stopped cleanly.
+
+**The announcement still lost a race.** At full size, 29 and 31% of an upgrade's interruptions were `connector_link_lost`. The old process closes all its sockets at once, and the end
+of a bulk connection, or a reset, can reach a relay before either announcement. A relay now also takes a closed link for a restart if its connector had opened a later one while it
+still answered, which only a standby does. The simulator shows that race and its fix. The full size has not shown that it was the only cause. Keeping the old sockets open for a while
+was not built, since the process would also hold its services' sockets.

@@ -100,13 +100,13 @@ The code of these attempts was a few lines behind temporary switches, and is not
 
 ## Not reached
 
-- **Video at 3% loss** needs a missing record resent on another connection, or parity. A kernel with two packets in flight repairs by timeout.
-- **Video on the ship** takes 90% of the link, and never catches up with the 5 s of its start.
+[transfer-start.md](transfer-start.md) has the regressions that this caused, their fixes, and the present figure for each target.
+
 - **A first transfer** doubles once per RTT and report, about 15% slower than TCP. A timer could read the kernel's window between reports.
 - **A link that is dialed behind CUBIC's full queue** never sees the base delay, and gets a tenth of a share in about 1 of 60 trials. The
   client's other links know that base.
 - **Behind one router** the first flights of 20 links overflow the queue, and their base delays then creep up, since no drain empties it.
   Each then competes with up to 11 connections, and goodput is 15 to 19%, after 33% before this work. A prototype used one connection and
   dialed none while a flight of under ten packets had lost 8 of the last 50. It had 132 interruptions instead of 369 and 51% goodput, and
-  left the share beside CUBIC alone. It has not been through the test suite.
+  left the share beside CUBIC alone. [crowded-links.md](crowded-links.md) has replaced it.
 - **A site's port** is unchanged: [its open points](shared-bottleneck.md#open) remain.

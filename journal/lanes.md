@@ -131,13 +131,33 @@ rate, one or two runs each on a busy host:
 The first version used 7% of a path with an RTT of 700 ms, where each answer released a burst that looked like a queue. A shorter
 age in a lasting overload took uploads from 117 and 153 ms to 78 and 83.
 
+A trace of each answer showed what set the p99. On a full path a round's answers took 93 to 120 ms, against a target of 102. One
+timely answer was enough to double the growth, so the size overshot by 15 to 30%, and answers then took 135 ms. These rules were run
+beside the old one, on two busy CPUs. Each figure is one run of 16 s, at 5 Mbit/s and 40 ms each way unless its column says otherwise.
+A step is the bytes of 15 ms.
+
+| Growth | p99, ms | Mbit/s with 1% loss | 20 Mbit/s, 25 ms: p99; Mbit/s with loss | 3 Mbit/s, 300 ms: Mbit/s |
+|---|---|---|---|---|
+| Doubles after one timely answer, from 1/4 step | 160 to 189 in 11 runs | 2.9 to 3.6 | 161 to 167; 9.1 to 9.9 | 1.11 to 1.18 |
+| The same from 1/16 | 145 | 3.1 | | |
+| Doubles after a timely majority, and is otherwise 1/4 | 127, 143, 144 | 2.9 to 3.3 | | |
+| The same, from and otherwise 1/16 | 120, 120, 121, 130 | 2.7 to 3.0 | 113; 6.8 | 0.73 |
+| The same, from 1/4 if no answer was late | 121, 123, 144 | 2.9 to 3.4 | 111; 6.1 | 0.69 |
+| **Doubles from 1/4 after a timely majority, and is otherwise 1/16** | 123, 130, 145, 146 | 2.9 to 3.3 | 139; 7.7 | 1.04 |
+
+The fourth row meets 140 ms in every run, and takes a third of a long path's goodput, so it was not chosen. Halving the sender's age limit and
+backlog made the third row worse, at 158 ms.
+
 ## Not reached
 
 - **Overload on 512 kbit/s misses 200 ms.** One download alone has a p99 of 190 to 200 there, so the rest is the link's pacer: a
   packet takes 23 ms, and probes are trains of three. Records of two or three cells below 1 Mbit/s would shorten that.
 - **Batches beside a download on 512 kbit/s** give a p99 of 300 ms. The pacer charges interactive bytes only with its next record,
   and at most that record's size.
-- **Downloads of datagrams miss 140 ms at p99.** A mark from the relay that holds the queue would tell it from a retransmission.
+- **Downloads of datagrams miss 140 ms at p99 in two of four runs,** by 5 and 6 ms. The sender finds spare rate only by building a queue,
+  and learns of it a round later, so each rule above trades that queue against the time to recover from a loss. A mark from the relay that
+  holds the queue would tell it from a retransmission.
+- **A flow that overloads a path of 600 ms** gets a third of its rate in its first 20 s.
 - **Copies double the cost of batches,** because the session's own queue makes replies late.
 - **At 128 kbit/s,** three streams of small writes still delay keystrokes by 5 s. And 64 opens with 3,000 bytes each took 38 s in
   place of 20 on real processes, and 22 to 33 s in the simulator, with 1.5 to 3 times their bytes on the link. That was not traced.

@@ -73,6 +73,9 @@ On real processes, with an unoptimized build on four shared CPUs, one run each. 
 
 In the simulator, `failure::parking::a_hundred_thousand_parked_sessions_return_at_once` cuts off the site of 1,000 clients with 100 sessions each for 30 s. All 100,000 were parked at one connector with 4 workers, reserving 20 KiB each, and none was evicted. All had resumed 4.5 s after its return, in virtual time, which has no cost for CPU. Real processes were not run at that size, because the machine's hard limit is 20,000 descriptors per process.
 
+That test later seemed not to end. It does, after about 900 CPU-seconds on a busy machine, with 11 KiB reserved for each session and all resumed in 3.5 s. A third of
+its samples are the key agreements of its circuits. The largest loop over sessions is the client's, over its own 100, with about 5%. No function of the connector is among the first 24, of which the last has 0.5%.
+
 With 14,000 sessions of 500 clients on real processes (`quick` profile, three shared vCPUs, one run), the site was cut off for 30 s and its connector upgraded meanwhile. All were parked, with 21 KB reserved each, 129 MiB resident in all and 1.3% of a core. None was lost. They resumed within 11.7 s of the return, while the one thread that ran all clients was full. From 12 s into the outage the relays still built 2,400 hops a second for sessions whose connector they had lost, which remains to be fixed.
 
 A download and an upload of 4.5 GB each, with every relay cut off for 10 minutes after their first 1.1 GB and the connector upgraded in the middle, flowed again after 0.5 s and had the right hashes (one run).
@@ -92,6 +95,25 @@ Counting a client's heartbeats as proof that a lone relay was not cut off would 
 its backbone would then report a shortage too, and a client on a long path with no other entry could be reset before its dial refutes that.
 
 A connector's sweep for expired credentials visited every session each 5 s, the parked ones too. It now starts only when a circuit's credential has expired.
+
+## The minority of a partition
+
+At [full size](full-size.md), one relay was cut off from the other 59 and still heard its connectors, so it reported a shortage. A starved client heard only that relay,
+its dials to refute the report took longer than their second, and it reset 13 streams.
+
+| Option | Verdict |
+|---|---|
+| Two relays must report it in a large network | Not built. A lone survivor could then never reset a stream, and a pair can be cut off too |
+| A connector must confirm it | Not built. Among 30 relays the survivors often have no connector within 5 s |
+| The client waits for its dials to time out | Not built. That ends after the 5 s |
+| **A connector's links refute it at the relay** | Chosen. Each connector tells its relays how many it has, up to three. It finds a failure as soon as they do, so this adds no round trip, and it protects every client and connector of the minority |
+| **A client that is itself late draws no conclusion** | Chosen, for a minority without a connector. It uses the stall meter and the links' delay, and has no timer |
+
+`relays_report_no_shortage_while_their_connector_reaches_others` and `a_starved_client_keeps_its_streams_while_...` in `failure::leases` each lost every stream before,
+and lose none on 12 and 24 seeds. The tests of the 5 s reset among 4 to 30 relays are unchanged.
+
+An endpoint that is cut off *together with* one or two relays and all their connectors still resets. Every byte that it and those relays receive is the same as
+if the other relays had hung, so any rule that keeps those streams also misses the 5 s reset.
 
 ## A second measurement
 
@@ -115,4 +137,15 @@ During the site's outage, the relays built 4,190 hops in 10 s, against 10,228 be
 | The same with upgrades | 18,000 | 0 | 4 floods of dials by a standby, and 2 errors of the checker. Both are fixed |
 | dd1e6fc3 | 12,000 | 0 | 1 delay of 16 s |
 
-That is 48,000 after the changes, on four commits, and far from the aim of 200,000 on one. A seed takes about 0.15 CPU-seconds.
+That is 48,000 after the changes, on four commits. A seed takes about 0.15 CPU-seconds.
+
+Of the 200,000 seeds from 910000000 on, 19 failed at 041b6b7d:
+
+| Seeds | Failure | State |
+|---|---|---|
+| 2 | [An upload was stuck](bugs/stuck-upload.md) | Fixed |
+| 1 | A service got a reset at the lease's end, after its client had closed the stream cleanly | Fixed in 598bfc08 |
+| 2 | [A stream was refused after an outage](bugs/stale-overload.md) | Fixed for refused dials |
+| 3 | [The far end's report was late](bugs/late-break-report.md) | Open. 910138639 is not traced |
+| 2 | An interruption that no fault explains: 910112242 and 910189448 | Open, and not traced |
+| 9 | A wait or an interruption of over 5 s, by 0.1 to 12 s | Open, and not traced |

@@ -70,7 +70,7 @@ Every status reaches every relay four times, and a degraded relay has up to 236 
 - Each node has a quota of 2 KiB/s, with 1 KiB as the least that a status counts. Relays drop what exceeds twice that before they
   check its signature. A status has at most 32 KiB, and a neighbor that passes on 100 forged ones a second is not heard.
 
-`docs/performance/growth.md` has the figures at 1,000 relays.
+[growth.md](growth.md#health-reports) has the figures at 1,000 relays.
 
 ## Extending the format
 

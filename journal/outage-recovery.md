@@ -40,4 +40,7 @@ on the new path waited 28 ms behind them in 3 of 80 seeds. After a pong, the lin
 
 - Beside a download or typed keys, single runs on a loaded machine had echoes after 2.2 to 7.5 s, and half the rate after 10 to 16 s.
   Even an outage of 2 s makes both links silent, and the streams are interrupted.
+- With [a kept rate](kept-rate.md), six seeds on a busy machine had half the rate 4.3 to 12.7 s after an outage of 2 s, 7.0 at the median, against a target of 4.5. Before
+  [the damping of long queues](shared-queue.md) they had 4.5 to 18.3, and 6.4. The first echo alone takes 1.4 to 2.7 s, and the rate is measured over 1.4 s. The slow runs were not traced.
+  After an outage of 50 s, an idle session has its echo in 1.8 and 1.9 s.
 - It needs Linux 6.15 at both ends. Windows and macOS clients still dial and build.

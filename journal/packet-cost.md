@@ -4,7 +4,7 @@
 follow.** On the slice a relay does 1.15 Gbit per CPU-second against 1.06 at `05f4764`, and a forwarder with no protocol
 2.4. **The target of twice is missed.** Polling every 0.45 ms saves 19% of the CPU time for 2.3 ms or more per keystroke,
 io_uring and lazily read bulk sockets save nothing, and deferring acknowledgements and video saves about 5%. Merging
-pays for slow uploads, by 27% at relays and 41% at connectors. [Second round](#second-round) has the current figures.
+pays for slow uploads, by 27% at relays and 41% at connectors. [Fourth round](#fourth-round) has the current figures.
 
 ## Problem
 
@@ -226,7 +226,7 @@ little backlog, and it may still help where there is much.
 
 ## Against `05f4764`
 
-[docs/performance/relay.md](../docs/performance/relay.md) has the main figures. The measured build also had the two
+`docs/performance/relay.md` at `a4364f9b` has the main figures. The measured build also had the two
 housekeeping changes above and a draft of the port controller. Two scenarios ran at once, on the halves of 32 vCPUs. From
 the same three alternating runs:
 
@@ -362,5 +362,41 @@ No change was kept. Figures are from a quiet 32-vCPU virtual AMD EPYC Zen 3 with
 ## Not reached
 
 - With eight workers and 512 loops of library clients, four of six runs opened only 1,300 to 1,800 streams a second, on less than one core of the connector.
-  The other two reached 9,700 and 12,600. The cause was not found.
+  The other two reached 9,700 and 12,600. The cause was [found later](fair-admission.md#the-mark-that-stayed).
 - A download is copied from its send buffer to the session's log, and from there to its cells. A log that shares the send buffer's blocks would save one copy.
+
+# Fourth round
+
+**Two small changes were kept, and no efficiency target was reached.** [The manual](../docs/performance/relay.md) has the figures. Profiles are system-wide, at `a4364f9b`, on 6 vCPUs of a
+busy Zen 4, apart from the opens, which are from the quiet Zen 3.
+
+| % of the process | User code | Its top function | Sends | Receives | Connect and shutdown | Of all that, the peer's TCP input |
+|---|---|---|---|---|---|---|
+| Relay, the mix | 55 | `memmove`, 5.2 | 27 | 10 | | 15 |
+| Connector, the mix | 56 | `memmove`, 4.8 | 17 | 9 | 4 | 13 |
+| Connector, downloads | 46 | `memmove`, 12 | 22 | 24 | | 11 |
+| Client, downloads | 52 | `memmove`, 9.2 | 32 | 12 | | 9 |
+| Connector, opens | 37 | `memmove`, 1.1 | 18 | 3 | 23 | 28 |
+
+| Target | Measured | What stands in the way |
+|---|---|---|
+| Relay, 1.6 on the mix | 0.91; roofline 2.33 | Wakeups and packets. One worker reaches 1.75 at four times the load, where packets share them. 1.6 needs 43% less time, and no function of Weir has 3% |
+| Four workers, 1.1 times one | 1.05; 1.49 at 1.6 Gbit/s | The second thread's wakeups. With splitting off it was 1.06, at a keystroke p99 of 8.6 ms against 4.1. A split from 97% load instead of 85% saved nothing: 1.07 Gbit per CPU-second either way. One run each |
+| Connector, twice 0.2.0 on the mix | 1.09, 0.95 and 1.02 against 1.28, 1.20 and 1.26, busy, where only 0.2.0 had LTO | It must lose 60% of its time, and all user code is 56% |
+| Connector and client, 1.5 times HAProxy | 0.82 and 0.99 on downloads; 1.02 and 0.54 on uploads | The connector must lose 45% of its time, which is all its user code. The client must lose 34%, and has 36% in user code beside its ciphers |
+| 20,000 opens a second | 17,900, 18,600 and 20,200; 8,300 and 13,900 on another host | 310 to 333 µs an open, or 6.4 cores, of which 63% is the kernel. A session stays with one worker, and a closed loop piles up at the busiest: with 16 sessions one thread ran at 99% and others at 60 to 94% |
+
+At full size, `ss` on two relays shows that 32 to 36% of their segments are bare TCP acknowledgements. Linux acknowledges every second small segment that no reply follows, and a link between
+relays carries too few for replies to take them along. Nothing was tried against that.
+
+| Change | Gain alone |
+|---|---|
+| A socket's send queue is measured at its reviews, and charged by estimate between them | An entry relay on a hotel link made 595 `getsockopt` calls a second for 558 writes. The unit test makes at most 22 for 500. They were 0.9% of a relay's profile, so no CPU gain was separable |
+| A stream's socket is created non-blocking, and `TCP_INFO` is read only after an error | Three system calls of about 39. Not timed |
+
+On the hotel link, the three roles took 18 to 26% more CPU time than 0.2.0 in two busy pairs, where only 0.2.0 had LTO. Writes and reads were within 6% of its counts. The differences were
+those `getsockopt` calls, and 3 to 23% more context switches.
+
+**Wrong guess: the 39 system calls are what an open costs.** The 20 that only set or read options are about 4% of it.
+
+Not repeated on a machine that could hold them: `many-circuits.toml`, `memory-release.toml`, `interfaces.toml` and `idle-cost.toml`. The first two overloaded six busy vCPUs, with 111 and 3,897 errors. Two repeats of the second had 4,053 and 3,704 opens refused as `busy`, and `a4364f9b` between them 3,885 and 2,185.

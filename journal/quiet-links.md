@@ -60,10 +60,22 @@ A first stream to a site took six round trips through SOCKS5: four hops, the ope
 One of the three is the probe that precedes an `Open` on a session that has been idle for 5 s. Below 200 ms a build takes under
 0.8 s, and nothing is built ahead, so that most clients add no circuit. One on a long link adds up to three to its two or three.
 
-## Not reached
+## Present figures, and what stands in the way
 
-- **80 kB an hour.** The heartbeat is 334 kB, each other link 33 kB, and the endorsement that an open stream renews every 10 to 30 s is most of the rest.
-- **2.2 round trips for a recently used site.** It is 3.1 after 5 s without an answer. Sending the `Open` at once and holding only its data
-  gave under 2.3 in the simulator, and is not in the product. An expired endorsement would still cost that round trip.
-- **7.2 round trips from the start.** It is 8.1: TCP, TLS, four hops, the open and the request.
-- **450 bytes a key.** Two cells of 256 bytes and their headers are 672.
+Real processes on an emulated link, one run each on a busy host. The round trips are on a ship's link without loss, and the bytes are OpenSSH's on a hotel link.
+
+| Case | Now | Target | What it consists of |
+|---|---|---|---|
+| First byte from a site that was built ahead | 3.06 to 3.09 round trips | 3.2 | The probe, the open and the request. A site beyond the four likeliest still needs four hops |
+| From a site that has answered within 5 s | 2.02 to 2.04 | 2.2 | The open and the request. After 5 s it is as in the first row, which **misses** 2.2 |
+| From the client's start | **8.12 to 8.18** | 7.2 | TCP, TLS, four hops, the open and the request. Through a forward, whose request travels with the open, it is 7.11 to 7.14 |
+| An idle session | **579 kB an hour** | 80 | 1.8 packets a second, and no silence longer than 2.4 s |
+| A key | **803 and 813 bytes**, 3.9 packets | 450 | Two cells of 256 bytes with their headers are 672, and two TCP acknowledgements about 104 |
+
+- **80 kB an hour contradicts the 5 s promise.** A heartbeat is 232 bytes, so 80 kB allow one in 10.4 s and nothing else. The promise needs one in 2.5 s, which is 334 kB.
+  Each other link takes 33 kB, and the endorsement that an open stream renews every 10 to 30 s is most of the rest.
+- **2.2 round trips after 5 s.** Sending the `Open` at once and holding only its data gave under 2.3 in the simulator, and is not in the product.
+  An expired endorsement would still cost that round trip.
+- **7.2 round trips** needs one of the eight to go. Each is a rule: one relay at a time, no SOCKS5 success before the service accepts, and no `Open` in a handshake that the
+  last relay could replay. TCP Fast Open was not tried.
+- **450 bytes** are less than the two cells alone. A cell of 128 bytes would give about 550 ([cell-format.md](cell-format.md)).

@@ -1,6 +1,6 @@
 # SCIM
 
-**Decision.** Each SCIM request is one entry of the controllers' log. A user or group is a record of its own, a membership is part of the technician's account, and a change of members edits the account's groups as `set-groups` would. The figures are in [the manual](../docs/admin.md#measured-figures).
+**Decision.** Each SCIM request is one entry of the controllers' log. A user or group is a record of its own, a membership is part of the technician's account, and a change of members edits the account's groups as `set-groups` would. The figures are in [the manual](../docs/performance/control-plane.md#400000-devices).
 
 ## The problem
 
@@ -35,6 +35,19 @@ A model tester ran SCIM beside logins on real processes. Each of these now has a
 | A merge of two branches of the log took the later account's link, and so undid `link --none` | Subjects and memberships are merged one by one |
 | A deactivation without a quorum got status 200 | 503 |
 | After the loss of every copy of the log, a device that had signed in renewed without the provider | It must sign in again |
+
+## Commands beside SCIM
+
+Only `sync` knew about SCIM. A model read every other writer of an account, and each of these now has a test.
+
+| Command | What it did | Now |
+|---|---|---|
+| `invite` with groups, also from a file | The token replaced the groups, and no later request of the provider restored them | Refused with its line, unless they are the same. Ignoring them would hide a stale file |
+| A token from before the takeover | The same, when it was used | The takeover removes its groups |
+| `invite --re-enroll` | Reinstated a user whom the provider had deactivated | Refused |
+| `set-groups` | Added or removed a group of SCIM | Refused if the change contradicts that group's members. Other groups stay the admin's |
+| `add-admin`, `add-token`, `apply` | Took the name of a deactivated user, and dropped its link | Refused |
+| `link --none` | Claimed that the user could no longer sign in, although `externalId` links it again | The message says so. A change of the issuer needs that behavior |
 
 ## Not reached
 

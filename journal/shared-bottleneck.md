@@ -92,9 +92,12 @@ They were added in this order, so each figure includes the earlier ones.
 
 ## Open
 
-- Beside CUBIC the whole site gets about one flow's share. Before, each link took one.
-- Under heavy jitter the margin lets about 100 ms more queue form at p99. A rate that varies by half gave shares of 0.6 to 0.7, and a
+- Beside CUBIC the whole site gets about one flow's share, 43% against 44 over six seeds. Before, each link took one. A trace shows a cycle: the site takes 80% while it
+  competes, its drain then empties the queue, which ends the competition, and it has 5 to 28% for the 12 s until it has recognized CUBIC again.
+- Under heavy jitter the margin lets about 100 ms more queue form at p99: 272 ms over six seeds, on a path whose jitter alone allows 190, with the link 74% busy.
+  A rate that varies by half gave shares of 0.6 to 0.7, and a
   p99 of up to 490 ms against 170 to 240.
-- Uploads at 5 kB/s each still move: a segment of 16 KiB takes longer than two stall timeouts, and each move repeats the first window.
+- Uploads at 5 kB/s each [no longer move](crowded-links.md), but in seconds 10 to 40 the slowest application has read 88% of the mean, and 51% in the worst of six runs, and all together 30% of the link,
+  although about 60% of it are paced cells. A stream's first 104 KiB take the short lane, and its later bytes take half of the turns and then wait behind those.
 - A policer at the site makes no queue, so the links meet it one by one as before.
 - A client's own links are not coupled, and the port's estimate is not yet used to start a link faster.

@@ -1,5 +1,7 @@
 # Signed bytes, typed records and a Merkle trie
 
+The trie now hashes down to single leaves, and services are private records ([client-services.md](client-services.md)). A node no longer rewrites its cache or scans its tables for each update ([enrollment-rate.md](enrollment-rate.md#revocations-and-memory)).
+
 ## Problem
 
 Protocol 2 verified a signed structure by encoding it again, so none could gain a field. Seven kinds of record were

@@ -124,6 +124,15 @@ regions race as before, so a proxy's restart beside a hung region costs nothing.
 The last row also has other changes to links and relays. Its median peak is de75b2e's, but relays spend 16% more CPU time and
 streams resume 0.5 s later. That was not traced.
 
+With [the damping of long queues](shared-queue.md), a third of that size on four CPUs of a busy machine, two alternating runs each. The clients' one CPU is the limit there.
+de75b2e's runner does not sample pending handshakes, so the 30% was not measured again.
+
+| | Most pending TLS handshakes | Relay CPU, s | Interruption p99, s |
+|---|---|---|---|
+| de75b2e | | 3.8, 4.3 | 7.9, 6.9 |
+| a4364f9b | 626, 539 | 4.3, 4.2 | 9.2, 8.7 |
+| With that damping | 433, 544 | 4.2, 4.4 | 8.8, 8.5 |
+
 ## Other faults that stalls showed
 
 - **A planned move onto a slow circuit.** A relay with an outdated status asked a session to leave, and the only alternative
@@ -140,7 +149,7 @@ streams resume 0.5 s later. That was not traced.
 - Among stalls, a relay with 300 ms more is left after about 7.5 s, and 5% loss is below the jitter unless transfers show it.
 - If only one region's hosts stall, its relays are degraded and paths detour, as before: a p90 of 3.26 and 1.5 circuits per use.
 - When stalls begin, a relay can be degraded for a few seconds, until the others have published their jitter.
-- **A smaller client.** It has about 7,000 lines with its unit tests, and de75b2e had 5,343. Giving the network its own type took
+- **A smaller client.** It has about 7,200 lines with its unit tests, and de75b2e had 5,343. Without them, 6,600 against 5,263. Giving the network its own type took
   `impl Client` from 21 files to 12 and added about 250 lines. No rule was deleted for it.
 - **Less code.** Moves, reviews and retries are now parts with their own state and unit tests, but their rules answer lossy links and
   degraded relays, which the margin does not replace. Only a second lateness meter, a wait for statuses and some repeated limits went.

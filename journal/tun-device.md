@@ -31,6 +31,9 @@ stateful firewall nothing was reset. The client now resets its own sockets, and 
 **Wrong guess.** Only packets from the device's own address were accepted. WebRTC binds its sockets to the address of the default
 route's link, so UDP is now accepted from any local address.
 
+If both are killed, nobody passes on a reset, and the kernel keeps an idle socket whose address has gone. `weir tun restore` and the next
+helper abort those with `ss --kill`, and systemd runs the first as soon as the helper ends.
+
 ## Ephemeral ports
 
 Of 10,000 connections, 3,781 were refused in a benchmark that had just opened and closed many others. Alone, all 10,000 opened in four
@@ -71,6 +74,10 @@ and each lookup then took the resolver's 5 s.
 
 The further hop raised `gethostbyname` from 0.11 to 0.26 ms at the median, and from 0.23-0.38 to 0.48-0.61 ms at p99.
 
+A stopped helper then had the same effect. A watchdog would need a timeout, and a service manager. Instead the helper passes its
+sockets to the client, and both read them with the same router, so whichever runs answers. Lookups wait only while no holder of the
+sockets runs.
+
 An idle client has no link, so it learned of a new name only at its next poll. A fetch for every failed lookup of the computer would keep
 it awake on a metered link. Only a name that public DNS denies, below the parent domain of a listed one, causes a fetch. A new name
 that also has a public address, or lies in a new domain, still waits for the poll.
@@ -103,3 +110,14 @@ flow, so media arrives as it does behind a home router. Answering `SETUP` with 4
 
 - A refusal of another user's datagram also refuses the owner's first datagram from that port to that destination for 1 s.
 - On Windows and macOS there is no device.
+
+## On an idle machine
+
+`scripts/measure-tun` on 32 idle cores of a virtual AMD EPYC, as ranges of three runs with loads of 3 s, at `8a5cd030`:
+
+| | SOCKS5 | TUN |
+|---|---|---|
+| Echo, p50, ms | 0.74 to 0.79 | 0.84 to 0.89 |
+| Download; upload, Gbit/s | 5.3 to 6.2; 5.0 to 5.2 | 5.9 to 6.6; 6.1 to 6.8 |
+| Opens per second | 2,578 to 2,665 | 2,526 to 2,783 |
+| `gethostbyname`, p99, ms | | 0.48 to 0.61 |

@@ -1,6 +1,8 @@
 //! The hops of a real client's circuit send it any plaintext, between the calls of its application. Once its network
 //! has gone, it must release every stream and reserved byte.
 
+use std::time::Duration;
+
 use rand::{SeedableRng, rngs::StdRng};
 use serde::{Deserialize, Serialize};
 use weir_proto::wire::Lease;
@@ -16,6 +18,9 @@ use crate::{
         seconds,
     },
 };
+
+/// A connector may grant a lease that ends beyond the range of the clock.
+const MAX_AWAITED_LEASE: Duration = Duration::from_secs(1 << 40);
 
 #[derive(Serialize, Deserialize)]
 enum Step {
@@ -62,9 +67,13 @@ pub fn run_input(input: &[u8]) {
         path.run_client(millis(1));
     }
     streams.iter().for_each(|&key| path.client.engine().abort_stream(path.now, key));
+    let lease = path.client.engine().get_longest_lease().unwrap_or(Lease::DEFAULT).max(Lease::DEFAULT).duration();
+    if lease > MAX_AWAITED_LEASE {
+        return;
+    }
     // Without its driver, the client hears nothing for longer than its lease.
     for step_index in 0..80 {
-        path.now = path.now + if step_index == 40 { Lease::DEFAULT.duration() } else { seconds(3) };
+        path.now = path.now + if step_index == 40 { lease } else { seconds(3) };
         weir_proto::Node::advance(&mut path.client, path.now);
         weir_proto::Node::advance(&mut path.client, path.now + millis(500));
         while path.client.poll_stream_event().is_some() {}

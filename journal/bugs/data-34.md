@@ -16,6 +16,6 @@ Found by a model tester of the fixes.
 
 **Test.** `interfaces::guards::owner_of_a_socket_that_closes_in_the_backlog_is_known` fails without the fix, and `killed_backlog_watcher_is_restarted` without the restart. `connection_whose_owner_is_unknown_is_refused` stops both processes. No other fixture sets `allow_other_users` to avoid the check. Under Wine 10, a Unix process's connection is refused.
 
-**Rerun.** `client/owner_cases.py mode=hidepid` delivers 10 of 10 messages in 3 of 3 runs. The scripts of access-1 and data-12 hold.
+**Rerun.** `client/owner_cases.py mode=hidepid` delivers 10 of 10 messages in 3 of 3 runs. The script of access-1 holds. Since unknown owners are refused, that of data-12 delivered 224 of 300 messages without `allow_other_users`.
 
 **Cost.** One more process and thread for each client that checks users, one read of a pipe for each connection, and a walk of the kernel's socket table at most every 5 ms for each port whose connections are waiting. Not measured.

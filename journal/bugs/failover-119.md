@@ -18,9 +18,14 @@ Found by a model developer, with the simulator's seeds from 700000000. None was 
 
 **Still open.** 700040292 and 700144730 have the same delays as before. The other three delays are within their classes or gone, by a change of timing only.
 
-**Seed 19610** passed until links kept their rate, and is now an expected failure. One of three relays carries 64 kbit/s for 11.7 s, and data waits
-15.3 s, where its class allows 15. The client dials three bulk connections to that relay within a second. Dialing only one until it has opened fixed
-the seed, and failed two tests of long paths and one of many opens. Doing so only below 32 KiB still failed the last, with 3.15 s against 3. Neither is in.
+**Seed 19610** passed until links kept their rate. One of three relays carries 64 kbit/s for 11.7 s, and data waited 15.3 s, where its class
+allows 15. **Wrong guess: the three bulk connections that the client dials to that relay.** Limiting them changed the seed's timing, and failed three other tests.
+The session's only build had that relay as its entry, and its timeout grew with the RTT of that very link, so nothing raced it for 7 s. In an outage, a build whose
+entry link is 0.4 s later than the others is now judged by the others' RTT. Racing every slow build of an outage fixed the seed too, and delayed seed 530032276.
+
+**Seed 70000082** still has its delay of 1.3 s beyond the deadline, at an RTT of 700 ms among four relays. All bulk connections of one relay go silent, and both
+subflows cross it. Its links are found one after the other, 2.4 and 4.9 s after the fault. **Failed: moving at once to the third subflow,** which avoids that relay.
+The data arrived 4 ms sooner, so the second link is not the whole cause. The rest was not traced.
 
 With other timings of the same code, two stuttering relays paused a stream for 5.85 s against 5, and 30% loss at the last relay a download for 2.4 s
 against 1.5. Those tests pass again by a change of timing only.

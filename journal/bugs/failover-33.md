@@ -19,3 +19,5 @@ In the two that were traced, a second subflow's queue kept the link busy for sec
 A `circuit_buffer_limit` of 8 KiB, which only the simulator allows, leaves a session three cells per round trip. One of several streams can then wait 5.6 s for its turn after a crash, while the others get data. Seed 2567914844 has that limit and waits 15 s at 700 ms.
 The simulator's bound is in round trips because the rate is: a turn of 4 KiB takes five, and 20 cover the turns of four other streams.
 `seeds::known_issues::each_stream_of_a_slow_circuit_gets_data_within_5_seconds_of_a_crash` shows it.
+
+Since [crowded-links.md](../crowded-links.md), none of the 200 seeds fails, and `failure::narrowband::no_stream_waits_5_s_for_data` is an ordinary test. Other seeds have not been run.

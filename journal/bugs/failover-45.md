@@ -21,3 +21,7 @@ Found by a model tester of core: 20 clients download through 2 Mbit/s.
 | Competition allowed again, but only after a drain has failed | 138 | 32 |
 
 None was kept. The queue stayed full even without competition. The next lead is that links which start together measure their base delay in a full queue, and then take its losses for random ones.
+
+## With a law for crowded links
+
+[crowded-links.md](../crowded-links.md) has the causes and the fix. `shared_port::downloads_behind_one_router_use_most_of_its_rate` failed before it. The expected failure remains for the first flights, of uploads above all, and a second one covers a queue of 60 ms.

@@ -29,6 +29,8 @@ def record_outage(
     with harness.record_fault(action, node, outcome, harness.get_clients(), timeout_seconds) as fault:
         fault.may_refuse = True
         yield fault
+    # A client can recover before the connector's report is due, which the next outage would then delay.
+    time.sleep(max(0, fault.started_at + DEADLINE_SECONDS - time.time()))
 
 
 def run_endpoint_failures(harness: Harness, is_strict: bool) -> None:

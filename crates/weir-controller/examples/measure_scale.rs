@@ -94,6 +94,7 @@ async fn measure_network(mut network: Network, factor: usize) {
     measure_revocations(&network, &controller).await;
     measure_views(&network, &controller, technician_count).await;
     measure_sync(&network, technician_count).await;
+    controller.close().await;
     for index in 0..network.addresses.len() {
         network.stop_replica(index).await;
     }

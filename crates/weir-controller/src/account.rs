@@ -250,6 +250,11 @@ impl Account {
         (!self.is_revoked).then_some(self.kind)
     }
 
+    /// Returns `None` if the name is free for another kind. SCIM can reactivate a revoked technician that it manages.
+    pub fn get_reserved_kind(&self) -> Option<Kind> {
+        (!self.is_revoked || self.get_scim_id().is_some()).then_some(self.kind)
+    }
+
     /// Returns the groups that its credentials have: its own, and those of its grants.
     pub fn get_effective_groups(&self) -> Vec<GroupId> {
         let mut groups: Vec<_> =

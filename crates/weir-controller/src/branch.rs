@@ -88,6 +88,11 @@ impl Upload {
         self.replay.position
     }
 
+    /// Returns whether it starts after blocks that the copy is only assumed to have.
+    pub fn has_assumed_prefix(&self) -> bool {
+        !self.has_valid_block && self.replay.position.sequence > 0
+    }
+
     /// Returns whether more blocks should follow. The branch ends before a block that is not valid.
     pub fn add_blocks(&mut self, blocks: Vec<Block>, stored: &Snapshot, key_file: &KeyFile) -> bool {
         let is_empty = blocks.is_empty();

@@ -115,9 +115,10 @@ impl ControllerConfig {
         oidc.map_or(self.credential_lifetime, |oidc| oidc.credential_lifetime.min(self.credential_lifetime))
     }
 
-    /// Checks `database` together with this process's `PG*` variables and libpq's default files.
+    /// Checks `database` together with this process's `PG*` variables and its TLS files. It may block on a DNS lookup.
     pub fn check_database_url(&self) -> Result<(), Error> {
-        self.locate_database().map(drop)
+        let DatabaseLocation::PostgreSql(url) = self.locate_database()? else { return Ok(()) };
+        url.server.map_or(Ok(()), |server| server.check_tls_settings().map_err(describe_invalid_database))
     }
 
     /// Makes a relative SQLite path start at `base_directory`. It fails if the database is only found from the working
@@ -175,4 +176,27 @@ pub(crate) fn check_lifetime(setting: &str, lifetime: Duration) -> Result<(), St
         return Ok(());
     }
     Err(format!("{setting} is {}; expected 1s to 3650 days", humantime::format_duration(lifetime)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn check_finds_the_tls_settings_that_a_dial_would_refuse() {
+        for (text, expected_error) in [
+            ("192.0.2.1/weir", Some("needs verified TLS")),
+            ("192.0.2.1/weir?sslmode=require", Some("needs verified TLS")),
+            ("localhost/weir?hostaddr=192.0.2.1", Some("needs verified TLS")),
+            ("192.0.2.1/weir?sslmode=verify-full&sslrootcert=/nonexistent", Some("cannot read /nonexistent")),
+            ("192.0.2.1/weir?sslmode=disable", None),
+            ("localhost/weir", None),
+            ("[::1]/weir", None),
+        ] {
+            let config = ControllerConfig { database: Some(format!("postgres://{text}")), ..Default::default() };
+            let error = config.check_database_url().err().map(|error| error.to_string());
+            assert_eq!(error.is_some(), expected_error.is_some(), "{text}: {error:?}");
+            assert!(error.unwrap_or_default().contains(expected_error.unwrap_or_default()), "{text}");
+        }
+    }
 }

@@ -1,13 +1,15 @@
 //! Creates a network, or a new database for one.
 
-use weir_directory::StateDirectory;
+use std::fs;
+
+use weir_directory::{Authority, StateDirectory};
 
 use crate::{
     config::ControllerConfig,
-    controller::{Controller, LOCAL_ACTOR},
+    controller::{Controller, LOCAL_ACTOR, load_stored_snapshot},
     database::{Database, check_database_setting},
     error::Error,
-    key_file::{FILE_NAME, KeyFile},
+    key_file::{FILE_NAME, KeyFile, STAGED_FILE_NAME},
     topology::check_addresses,
     transaction::{Transaction, WriteMode},
 };
@@ -19,7 +21,7 @@ impl Controller {
         state_directory: StateDirectory,
         addresses: Vec<String>,
     ) -> Result<Self, Error> {
-        Self::create_network_with(config, state_directory, addresses, || Ok(())).await
+        Self::create_network_with(config, state_directory, addresses, |_| Ok(())).await
     }
 
     /// Creates an empty database for the network of `network-key`. A controller that starts on it waits for the relays'
@@ -44,43 +46,51 @@ impl Controller {
         Database::create(&config, &state_directory).await
     }
 
-    /// `save_admin` runs once `network-key` exists. If it or the commit fails, no network has been created.
+    /// `save_admin` runs before the commit, and the key becomes `network-key` after it. So a call that has failed or was
+    /// killed can be repeated, and never replaces the key of a network that may have run.
     pub(crate) async fn create_network_with(
         config: ControllerConfig,
         state_directory: StateDirectory,
         addresses: Vec<String>,
-        save_admin: impl FnOnce() -> Result<(), Error>,
+        save_admin: impl FnOnce(&Authority) -> Result<(), Error>,
     ) -> Result<Self, Error> {
         check_addresses(&addresses).map_err(Error::InvalidConfig)?;
-        match KeyFile::load(&state_directory) {
-            Err(Error::NoNetwork(_)) => {}
-            result => {
-                return Err(result.err().unwrap_or(Error::NetworkExists(state_directory.path().display().to_string())));
-            }
+        let directory = state_directory.path().to_owned();
+        if directory.join(FILE_NAME).symlink_metadata().is_ok() {
+            return Err(Error::NetworkExists(directory.display().to_string()));
         }
         config.validate()?;
         Database::create(&config, &state_directory).await?;
-        let key_file = KeyFile::generate(addresses);
-        let controller = match Self::connect(config, state_directory, key_file.clone()).await {
+        let mut key_file =
+            state_directory.load_file(STAGED_FILE_NAME)?.unwrap_or_else(|| KeyFile::generate(Vec::new()));
+        let staged_addresses = std::mem::replace(&mut key_file.authority.controllers, addresses.clone());
+        let is_committed = match load_stored_snapshot(&config, &state_directory, &key_file).await {
             Err(Error::WrongNetwork) => return Err(Error::NetworkExists("the database".into())),
-            result => result?,
+            result => result?.directory.version() > 0,
         };
+        if is_committed && staged_addresses != addresses {
+            let addresses = staged_addresses.join(" --address ");
+            let message =
+                format!("an interrupted `init` has created the network; repeat it with --address {addresses}");
+            return Err(Error::InvalidConfig(message));
+        }
+        state_directory.save_file(STAGED_FILE_NAME, &key_file)?;
+        save_admin(&key_file.authority)?;
+        let controller = Self::connect(config, state_directory, key_file).await?;
         let record_init = |transaction: &mut Transaction<'_>| {
-            transaction.record_audit("init", "", key_file.authority.controllers.join(" "));
+            transaction.record_audit("init", "", addresses.join(" "));
             Ok(())
         };
-        let save_network = async {
-            key_file.save(&controller.state_directory)?;
-            save_admin()?;
-            controller.write(LOCAL_ACTOR, WriteMode::Command, record_init).await
-        };
-        if let Err(error) = save_network.await {
-            // A commit may have lost only its reply.
-            if !controller.load_directory().await.is_ok_and(|directory| directory.version() > 0) {
-                let _ = std::fs::remove_file(controller.state_directory.path().join(FILE_NAME));
-                return Err(error);
-            }
+        // A commit may have lost only its reply.
+        if !is_committed
+            && let Err(error) = controller.write(LOCAL_ACTOR, WriteMode::Command, record_init).await
+            && !controller.load_directory().await.is_ok_and(|directory| directory.version() > 0)
+        {
+            return Err(error);
         }
+        fs::rename(directory.join(STAGED_FILE_NAME), directory.join(FILE_NAME))
+            .and_then(|()| fs::File::open(&directory)?.sync_all())
+            .map_err(Error::from_io(format!("cannot create {FILE_NAME} in {}", directory.display())))?;
         Ok(controller)
     }
 }

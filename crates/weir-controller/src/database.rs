@@ -289,3 +289,34 @@ pub(crate) fn get_unsigned(row: &AnyRow, column: &'static str) -> Result<u64, Er
 pub(crate) fn get_encoded<T: DeserializeOwned>(row: &AnyRow, column: &'static str) -> Result<T, Error> {
     weir_directory::decode(&row.try_get::<Vec<u8>, _>(column)?).ok_or(Error::MalformedRecord(column))
 }
+
+#[cfg(test)]
+mod tests {
+    use tokio::{io::AsyncReadExt, net::TcpListener};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn startup_message_has_only_parameters_that_pgbouncer_accepts() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("postgres://weir@{}/weir?sslmode=disable", listener.local_addr().unwrap());
+        let config = ControllerConfig { database: Some(url), ..Default::default() };
+        let state_directory = StateDirectory::new("unused");
+        let read_parameters = async {
+            loop {
+                let mut stream = listener.accept().await.unwrap().0;
+                let Ok(length) = stream.read_u32().await else { continue };
+                let mut body = vec![0; length as usize - 4];
+                stream.read_exact(&mut body).await.unwrap();
+                break String::from_utf8(body.split_off(4)).unwrap();
+            }
+        };
+        let parameters = tokio::select! {
+            parameters = read_parameters => parameters,
+            result = Database::connect(&config, &state_directory) => panic!("{:?}", result.err()),
+        };
+        let mut names: Vec<_> = parameters.strip_suffix("\0\0").unwrap().split('\0').step_by(2).collect();
+        names.sort_unstable();
+        assert_eq!(names, ["DateStyle", "TimeZone", "client_encoding", "database", "user"]);
+    }
+}

@@ -223,6 +223,9 @@ impl Transaction<'_> {
     pub fn set_groups(&mut self, Invitee { name, groups: group_names, line }: &Invitee) -> Result<(), Refusal> {
         let mut account = self.require_technician(name, *line)?;
         let groups = resolve_groups(&self.contents, group_names).map_err(|it| refuse_input(*line, it))?;
+        if let Some(message) = self.find_scim_group_conflict(name, &account, &groups) {
+            return Err(refuse_input(*line, message));
+        }
         account.set_groups(groups, self.entry.version);
         self.record_audit("set-groups", name.as_str(), join_names(group_names));
         self.set_memberships(name, account, *line)

@@ -94,8 +94,8 @@ impl Transaction<'_> {
             is_unknown.then(|| format!("the groups of {name:?} are not known, so --re-enroll needs --group"))
         };
         let invitees = self.validate_roster(roster, find_error)?;
-        let (mut requests, mut skipped) = (Vec::new(), Vec::new());
-        for (Invitee { name, .. }, kind, groups) in &invitees {
+        let (mut requests, mut skipped, mut errors) = (Vec::new(), Vec::new(), Vec::new());
+        for (Invitee { name, line, .. }, kind, groups) in &invitees {
             let account = self.get_account(name);
             let is_replaced = |it: &&Device| device.as_ref().is_none_or(|name| it.name == *name);
             // A token replaces an enrollment that only a directory shows as it replaces another token.
@@ -111,6 +111,11 @@ impl Transaction<'_> {
                 skipped.push(name.clone());
                 continue;
             }
+            if let Some(message) = self.find_scim_token_conflict(name, groups) {
+                let Some(line) = *line else { return Err(refuse_input(None, message)) };
+                errors.push(LineError { line, message });
+            }
+            let is_managed = account.is_some_and(|it| it.get_scim_id().is_some());
             // An enrolled technician's token does not pass its groups on to the next.
             let kept_groups = account
                 .filter(|it| it.devices.is_empty() && it.get_intended_groups() != it.groups)
@@ -118,11 +123,14 @@ impl Transaction<'_> {
             requests.push(TokenRequest {
                 name,
                 kind: *kind,
-                groups: Some(groups.clone()).filter(|groups| !groups.is_empty()).or(kept_groups),
+                groups: Some(groups.clone()).filter(|groups| !groups.is_empty() && !is_managed).or(kept_groups),
                 device: device.as_ref(),
                 is_reissue: allow_reissue || needs_reenrollment,
                 is_replacement: allow_reenrollment,
             });
+        }
+        if !errors.is_empty() {
+            return Err(Refusal::InvalidLines(errors));
         }
         Ok(InviteReply { tokens: self.issue_tokens(requests, terms)?, skipped })
     }

@@ -13,6 +13,8 @@ use weir_directory::{Authority, LogBlock, LogPosition, RecordKey, SigningKey, St
 use crate::error::Error;
 
 pub(crate) const FILE_NAME: &str = "network-key";
+/// Holds the key until `init` has committed. Only that command reads it.
+pub(crate) const STAGED_FILE_NAME: &str = "network-key.new";
 const LOG_KEY_CONTEXT: &[u8] = b"weir/3 log";
 const SESSION_KEY_CONTEXT: &[u8] = b"weir/3 login session";
 /// Starts the storage key of a network that never ran 0.1.0, and leaves 192 random bits.

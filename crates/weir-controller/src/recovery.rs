@@ -217,7 +217,8 @@ impl Controller {
                 }
                 Some(blocks) if blocks[0].previous.sequence == upload.position().sequence => {
                     // The copy does not continue the stored log, so all of it is needed to find where they part.
-                    let is_damaged = upload.position().sequence == 0 || upload.position() != stored.position();
+                    // The stored log may have grown since the upload started.
+                    let is_damaged = !upload.has_assumed_prefix();
                     if !is_damaged {
                         upload = Upload::new(end, &empty, &self.key_file);
                     }

@@ -1,10 +1,13 @@
 //! The directory's tables, and their encoding as records.
 
-use std::{sync::Arc, time::Duration};
+use std::{borrow::Cow, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Fingerprint, GroupId, Name, PublicKeys, Record, Role, Service, Table, UnknownRecordError, table::Key};
+use crate::{
+    Credential, Fingerprint, GroupId, Name, PublicKeys, Record, Role, Service, Table, UnknownRecordError,
+    hash_tree::Hash, table::Key,
+};
 
 /// The key of the only entry of [`Contents::settings`].
 const NETWORK_KEY: &str = "network";
@@ -51,7 +54,7 @@ pub struct Settings {
 /// Which records a copy of the directory holds.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Scope {
-    /// The records of even kinds. Those of odd kinds concern identities, and are withheld from clients.
+    /// The records of even kinds. Those of odd kinds concern identities and services, and a client gets only its own.
     Public,
     Full,
 }
@@ -75,6 +78,10 @@ impl Key for UnknownKey {
     type Borrowed = Self;
 }
 
+impl Key for GroupId {
+    type Borrowed = Self;
+}
+
 impl Key for (Name, u64) {
     type Borrowed = Self;
 }
@@ -86,7 +93,11 @@ pub struct Contents {
     pub groups: Table<GroupId>,
     pub relays: Table<Relay>,
     pub connectors: Table<Connector>,
+    /// A client has only some. See [`crate::Directory::get_held_groups`].
     pub services: Table<Service>,
+    /// The hash of each group's services, and the root of the service index. The authority derives both.
+    pub(crate) group_hashes: Table<Hash, GroupId>,
+    pub(crate) service_root: Table<Hash, ()>,
     pub settings: Table<Settings>,
     /// The TOML text of each key of the topology's `[client]`.
     pub client_defaults: Table<String>,
@@ -111,6 +122,10 @@ pub struct Contents {
     unknown: Table<Box<[u8]>, UnknownKey>,
 }
 
+pub(crate) const IDENTITY_KIND: (u16, bool) = (1, true);
+pub(crate) const USER_KIND: (u16, bool) = (17, false);
+pub(crate) const SERVICE_KIND: (u16, bool) = (19, true);
+
 /// Lists each known table with the kind and the criticality of its records.
 macro_rules! for_each_table {
     ($operation:ident) => {
@@ -120,7 +135,7 @@ macro_rules! for_each_table {
             groups(4, true),
             relays(6, true),
             connectors(8, true),
-            services(10, true),
+            service_root(10, true),
             settings(12, false),
             client_defaults(14, false),
             identities(1, true),
@@ -131,7 +146,9 @@ macro_rules! for_each_table {
             admins(11, false),
             token_groups(13, false),
             revoked_devices(15, true),
-            users(17, false)
+            users(17, false),
+            services(19, true),
+            group_hashes(21, true)
         )
     };
 }
@@ -159,6 +176,21 @@ impl Contents {
     pub fn revoke_device(&mut self, name: &Name, generation: u64) {
         if !self.is_revoked(name, generation) {
             self.revoked_devices.insert((name.clone(), generation), generation);
+        }
+    }
+
+    /// See [`crate::Directory::get_groups`].
+    pub(crate) fn get_groups<'a>(&'a self, credential: &'a Credential) -> &'a [GroupId] {
+        let identity = self.identities.get(credential.name.as_str());
+        identity.and_then(|identity| identity.groups.as_deref()).unwrap_or(&credential.groups)
+    }
+
+    /// See [`crate::Directory::get_policy_groups`].
+    pub(crate) fn get_policy_groups<'a>(&'a self, credential: &'a Credential) -> Cow<'a, [GroupId]> {
+        let groups = self.get_groups(credential);
+        match self.users.get(credential.name.as_str()) {
+            Some(id) if credential.role == Role::Client => [groups, &[*id]].concat().into(),
+            _ => groups.into(),
         }
     }
 
@@ -224,9 +256,12 @@ impl Contents {
     }
 
     /// Skips the records outside `scope`. The error is the kind of a malformed record.
-    pub fn decode_records(records: Vec<(u64, Record)>, scope: Scope) -> Result<Self, u16> {
+    pub fn decode_records(mut records: Vec<(u64, Record)>, scope: Scope) -> Result<Self, u16> {
         let mut contents = Self::default();
-        for (version, record) in records.into_iter().filter(|(_, record)| scope.includes_kind(record.kind)) {
+        // Sorted keys would leave each node of a table half full. Inserting every second one last fills them.
+        let mut indices = 0usize..;
+        let first_half: Vec<_> = records.extract_if(.., |_| indices.next().is_some_and(|it| it % 2 == 0)).collect();
+        for (version, record) in first_half.into_iter().chain(records).filter(|(_, it)| scope.includes_kind(it.kind)) {
             let (kind, is_critical) = (record.kind, record.is_critical);
             macro_rules! decode { ($($table:ident $kind:tt),*) => {
                 match (kind, is_critical) {

@@ -1,18 +1,35 @@
 //! A map that records the directory version at which each entry last changed.
 
-use std::{borrow::Borrow, collections::BTreeMap};
+use std::{
+    borrow::Borrow,
+    collections::{BTreeMap, BTreeSet},
+};
 
-use imbl::{OrdMap, ordmap::DiffItem};
+use imbl::{OrdMap, OrdSet, ordmap::DiffItem};
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{Name, Record, decode, encode};
 
 /// Removed entries stay as tombstones, so any node can compute the delta from any older version without a history.
 /// Copies share the entries that they have in common.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone)]
 pub struct Table<V, K: Key = Name> {
     entries: OrdMap<K, Entry<V>>,
+    /// The version and key of every entry above `recent_base_version`, and of some replaced ones, so that a recent delta
+    /// needs no scan.
+    recent_keys: OrdSet<(u64, K)>,
+    recent_base_version: u64,
 }
+
+const MAX_RECENT_KEY_COUNT: usize = 1024;
+
+impl<V: PartialEq, K: Key> PartialEq for Table<V, K> {
+    fn eq(&self, other: &Self) -> bool {
+        self.entries == other.entries
+    }
+}
+
+impl<V: Eq, K: Key> Eq for Table<V, K> {}
 
 pub trait Key: Ord + Clone + Borrow<Self::Borrowed> {
     /// The type by which entries are looked up.
@@ -46,7 +63,31 @@ impl<V: Clone> Entry<V> {
 
 impl<V, K: Key> Default for Table<V, K> {
     fn default() -> Self {
-        Self { entries: OrdMap::new() }
+        Self { entries: OrdMap::new(), recent_keys: OrdSet::new(), recent_base_version: UNSIGNED_VERSION }
+    }
+}
+
+impl<V: Clone, K: Key> Table<V, K> {
+    fn store_entry(&mut self, key: K, entry: Entry<V>) {
+        if entry.version > self.recent_base_version {
+            self.recent_keys.insert((entry.version, key.clone()));
+        }
+        if self.recent_keys.len() > MAX_RECENT_KEY_COUNT {
+            let oldest_version = self.recent_keys.remove_min().map_or(0, |(version, _)| version);
+            self.recent_base_version = self.recent_base_version.max(oldest_version);
+        }
+        self.entries.insert(key, entry);
+    }
+
+    /// Returns the entries that changed after `base_version`, or all, in the order of their keys.
+    fn iter_entries_after(&self, base_version: Option<u64>) -> impl Iterator<Item = (&K, &Entry<V>)> {
+        let is_recent = base_version >= Some(self.recent_base_version);
+        let recent =
+            self.recent_keys.iter().rev().take_while(|(version, _)| is_recent && Some(*version) > base_version);
+        let recent_keys: BTreeSet<_> = recent.map(|(_, key)| key).collect();
+        let recent_entries = recent_keys.into_iter().filter_map(|key| self.entries.get_key_value::<K>(key));
+        let all_entries = (!is_recent).then(|| self.entries.iter()).into_iter().flatten();
+        recent_entries.chain(all_entries).filter(move |(_, entry)| Some(entry.version) > base_version)
     }
 }
 
@@ -93,11 +134,24 @@ impl<V: Clone + PartialEq, K: Key> Table<V, K> {
     }
 
     pub(crate) fn insert_entry(&mut self, key: K, version: u64, value: Option<V>) {
-        self.entries.insert(key, Entry { version, value, received_bytes: None });
+        self.store_entry(key, Entry { version, value, received_bytes: None });
     }
 
     pub fn remove(&mut self, key: &K) {
         self.set_value(key.clone(), None);
+    }
+
+    /// Drops the tombstones and the entries that `is_retained` rejects. No delta leads to the result.
+    pub(crate) fn retain_entries(&mut self, mut is_retained: impl FnMut(&K, &V) -> bool) {
+        for (key, entry) in &self.entries.clone() {
+            if !entry.value.as_ref().is_some_and(|value| is_retained(key, value)) {
+                self.entries.remove::<K>(key);
+            }
+        }
+    }
+
+    pub(crate) fn has_entries(&self) -> bool {
+        !self.entries.is_empty()
     }
 
     /// Makes the table equal to `values`. Entries that stay the same keep their version.
@@ -116,10 +170,12 @@ impl<V: Clone + PartialEq, K: Key> Table<V, K> {
 
     /// Returns the entries that differ from those of `base`, where the edited ones get `version`.
     pub(crate) fn stamp_changes(&self, base: &Self, version: u64) -> Self {
-        let stamp_entry = |(key, entry): (&K, &Entry<V>)| {
-            (key.clone(), entry.with_version(if entry.version == UNSIGNED_VERSION { version } else { entry.version }))
-        };
-        Self { entries: self.iter_changed_entries(base).map(stamp_entry).collect() }
+        let mut changes = Self::default();
+        for (key, entry) in self.iter_changed_entries(base) {
+            let version = if entry.version == UNSIGNED_VERSION { version } else { entry.version };
+            changes.store_entry(key.clone(), entry.with_version(version));
+        }
+        changes
     }
 
     /// See [`crate::Contents::restamp_differences`].
@@ -127,7 +183,7 @@ impl<V: Clone + PartialEq, K: Key> Table<V, K> {
         for item in other.entries.diff(&self.entries.clone()) {
             match item {
                 DiffItem::Add(key, entry) | DiffItem::Update { new: (key, entry), .. } => {
-                    self.entries.insert(key.clone(), entry.with_version(UNSIGNED_VERSION));
+                    self.store_entry(key.clone(), entry.with_version(UNSIGNED_VERSION));
                 }
                 DiffItem::Remove(key, _) => self.insert_entry(key.clone(), UNSIGNED_VERSION, None),
             }
@@ -135,11 +191,17 @@ impl<V: Clone + PartialEq, K: Key> Table<V, K> {
     }
 
     /// Inserts every entry of `changes`, with its version.
-    pub fn merge_changes(&mut self, changes: Self) {
-        if self.entries.is_empty() {
+    pub fn merge_changes(&mut self, mut changes: Self) {
+        if self.entries.len() < changes.entries.len() {
+            // This keeps the full nodes of a decoded table.
+            for (key, entry) in std::mem::take(&mut self.entries) {
+                if !changes.entries.contains_key::<K>(&key) {
+                    changes.store_entry(key, entry);
+                }
+            }
             *self = changes;
         } else {
-            self.entries.extend(changes.entries);
+            changes.entries.into_iter().for_each(|(key, entry)| self.store_entry(key, entry));
         }
     }
 }
@@ -148,20 +210,47 @@ impl<V: Clone + Serialize + DeserializeOwned, K: Key + Serialize + DeserializeOw
     /// Encodes the entries that changed after `base_version`, each with its version.
     pub(crate) fn encode_records(
         &self,
-        (kind, is_critical): (u16, bool),
+        kind: (u16, bool),
         base_version: Option<u64>,
     ) -> impl Iterator<Item = (u64, Record)> {
-        self.entries.iter().filter(move |(_, entry)| Some(entry.version) > base_version).map(move |(key, entry)| {
-            let value = entry.received_bytes.clone().or_else(|| entry.value.as_ref().map(|it| encode(it).into()));
-            (entry.version, Record { kind, is_critical, key: encode(key).into(), value })
-        })
+        self.iter_entries_after(base_version).map(move |(key, entry)| Self::encode_entry(kind, key, entry))
+    }
+
+    /// Encodes the entry or the tombstone of `key`.
+    pub(crate) fn encode_record(&self, kind: (u16, bool), key: &K) -> Option<(u64, Record)> {
+        Some(Self::encode_entry(kind, key, self.entries.get::<K>(key)?))
+    }
+
+    fn encode_entry((kind, is_critical): (u16, bool), key: &K, entry: &Entry<V>) -> (u64, Record) {
+        let value = entry.received_bytes.clone().or_else(|| entry.value.as_ref().map(|it| encode(it).into()));
+        (entry.version, Record { kind, is_critical, key: encode(key).into(), value })
     }
 
     /// Returns `None` if the record's key or value is malformed.
     pub(crate) fn insert_record(&mut self, version: u64, record: Record) -> Option<()> {
         let value = record.value.as_deref().map(postcard::take_from_bytes::<V>).transpose().ok()?.map(|it| it.0);
         let received_bytes = record.value.filter(|bytes| value.as_ref().is_some_and(|it| **bytes != encode(it)));
-        self.entries.insert(decode(&record.key)?, Entry { version, value, received_bytes });
+        self.store_entry(decode(&record.key)?, Entry { version, value, received_bytes });
         Some(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn delta_from_the_recent_keys_equals_that_of_a_scan() {
+        let mut table = Table::<u64, crate::GroupId>::default();
+        for step in 1..3000u64 {
+            // A merge of branches also inserts entries of earlier versions.
+            let version = if step % 7 == 0 { step / 6 } else { step / 2 };
+            table.insert_with_version(crate::GroupId((step * step % 1499) as u32), version, step);
+        }
+        assert!((1..1400).contains(&table.recent_base_version), "{}", table.recent_base_version);
+        for base_version in 0..1501 {
+            let expected = table.entries.iter().filter(|(_, entry)| entry.version > base_version);
+            assert!(table.iter_entries_after(Some(base_version)).eq(expected), "base_version = {base_version}");
+        }
     }
 }

@@ -238,3 +238,6 @@ impl Dh for StaticKey {
         })
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -5,15 +5,12 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use crate::{Instant, wire::AccountId};
+use crate::{Instant, round_quota::MIN_ROUND_TIME, timeouts::MAX_HOP_WAIT, wire::AccountId};
 
-/// Handshakes get half as much time as the rest of the previous round took, within these bounds.
-const MIN_BATCH_TIME: Duration = Duration::from_micros(500);
+/// Handshakes get half as much time as the rest of the previous round took, from `MIN_ROUND_TIME` up to this.
 const MAX_BATCH_TIME: Duration = Duration::from_millis(10);
 /// A pause of the whole process says nothing about the next handshake.
 const MAX_SERVICE_TIME: Duration = Duration::from_millis(20);
-/// A client waits 3 s for a hop.
-const MAX_AGE: Duration = Duration::from_millis(2500);
 /// An account's further urgent circuits wait for those of all other accounts.
 const MAX_PROMPT_COUNT: u32 = 4;
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(250);
@@ -146,24 +143,24 @@ impl<K: Copy> HandshakeQueue<K> {
     /// Returns this round's turns. A circuit for which `exists` is false has been cancelled, and takes none.
     pub fn take_turns(&mut self, now: Instant, exists: impl Fn(K) -> bool) -> Vec<HandshakeTurn<K>> {
         self.record_time(now);
-        let mut batch_time = MIN_BATCH_TIME;
+        let mut batch_time = MIN_ROUND_TIME;
         if let Some((started_at, count @ 1..)) = self.last_round.take() {
             self.service_time = self.average_time(self.service_time, now - started_at, count);
-            batch_time = ((now - self.batch_ended_at) / 2).clamp(MIN_BATCH_TIME, MAX_BATCH_TIME);
+            batch_time = ((now - self.batch_ended_at) / 2).clamp(MIN_ROUND_TIME, MAX_BATCH_TIME);
         }
         let max_count = (batch_time.div_duration_f32(self.cost) as u32).max(1);
         let (mut run_count, mut turns) = (0, Vec::new());
         for index in 0..Class::COUNT {
             // A class that gets no turn must still lose its expired circuits.
             while let Some((key, account, queued_at)) = self.queues[index].pop_front_if(|&mut (key, _, queued_at)| {
-                run_count < max_count || now - queued_at >= MAX_AGE || !exists(key)
+                run_count < max_count || now - queued_at >= MAX_HOP_WAIT || !exists(key)
             }) {
                 if index < Class::Surplus as usize {
                     self.release_prompt_count(account);
                 }
                 if !exists(key) {
                     continue;
-                } else if now - queued_at >= MAX_AGE {
+                } else if now - queued_at >= MAX_HOP_WAIT {
                     turns.push(HandshakeTurn::Refuse(key, self.get_retry_delay(index <= Class::Surplus as usize)));
                 } else {
                     run_count += 1;
@@ -216,10 +213,12 @@ mod tests {
     #[test]
     fn no_handshake_runs_for_a_cancelled_or_expired_circuit() {
         let mut queue = HandshakeQueue::new(COST);
-        for (key, queued_at) in [(0, Instant::ZERO), (1, Instant::ZERO + MAX_AGE), (2, Instant::ZERO + MAX_AGE)] {
+        for (key, queued_at) in
+            [(0, Instant::ZERO), (1, Instant::ZERO + MAX_HOP_WAIT), (2, Instant::ZERO + MAX_HOP_WAIT)]
+        {
             queue.push(queued_at, key, create_request(key, 0, true));
         }
-        let turns = drain_queue(&mut queue, Instant::ZERO + MAX_AGE, |key| key != 1);
+        let turns = drain_queue(&mut queue, Instant::ZERO + MAX_HOP_WAIT, |key| key != 1);
         assert!(matches!(turns[..], [HandshakeTurn::Refuse(0, _), HandshakeTurn::Run(2)]), "{turns:?}");
     }
 

@@ -14,6 +14,8 @@ mod gossip;
 pub mod handshake;
 mod handshake_queue;
 mod key_sweep;
+#[cfg(test)]
+mod layering;
 pub mod link;
 mod node;
 pub mod onion;
@@ -23,6 +25,7 @@ mod round_quota;
 mod scheduler;
 mod small_queue;
 mod time;
+mod timeouts;
 mod window;
 pub mod wire;
 

@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use crate::Instant;
 
-const MIN_ROUND_TIME: Duration = Duration::from_micros(500);
+/// The least CPU time that a round gives to a queue of tasks.
+pub(crate) const MIN_ROUND_TIME: Duration = Duration::from_micros(500);
 /// Bounds the round that follows a pause of the whole process.
 const MAX_ROUND_TIME: Duration = Duration::from_millis(25);
 

@@ -9,6 +9,8 @@ use crate::Instant;
 const GAIN: f64 = 4.0;
 /// Epochs per halving of a window that is larger than needed.
 const DECAY_EPOCHS: u32 = 8;
+/// A link's windows are sized for at least this RTT, which covers batching and scheduling delay on a fast link.
+pub(crate) const MIN_RTT: Duration = Duration::from_millis(4);
 pub(crate) const SATURATED_MIN_RTT: Duration = Duration::from_millis(40);
 const SATURATED_EPOCH: Duration = Duration::from_millis(200);
 

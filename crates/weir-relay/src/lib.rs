@@ -81,8 +81,8 @@ impl Relay {
         state.tasks.spawn(run_housekeeping(shared.clone(), workers.clone()));
         state.tasks.spawn(forward_renewals(state.identity.clone(), shared.clone()));
         let relay_state = shared.clone();
-        let adopt = move |update: Option<_>| {
-            let result = match update.map(|update| relay_state.apply_update(update)) {
+        let adopt = move |directory: Option<_>| {
+            let result = match directory.map(|directory| relay_state.adopt_directory(directory)) {
                 None | Some(Ok(()) | Err(DirectoryError::NotNewer { .. })) => Ok(relay_state.get_directory()),
                 Some(Err(error)) => Err(error),
             };

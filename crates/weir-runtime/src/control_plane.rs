@@ -9,7 +9,7 @@ use tokio::{
 };
 use weir_directory::{
     Directory, DirectoryError, Endorsement, Identity, Name, NodeReport, PublicKeys, Role, Scope, SessionSummary,
-    Signed, StateDirectory, StoreError, Update,
+    Signed, StateDirectory, StoreError,
 };
 use weir_enrollment::{
     Error, LogCopy, RenewalState,
@@ -77,8 +77,7 @@ impl NodeState {
             tracing::warn!(event = "directory_cache_ignored", %error);
             None
         });
-        let cache =
-            DirectoryCache::new(state_directory.clone(), role, directory.as_ref().map_or(0, Directory::version));
+        let cache = DirectoryCache::new(state_directory.clone(), role, directory.as_ref());
         let mut state = Self::from_parts(Arc::new(identity), directory.map(Arc::new), Some(cache.clone()));
         state.tasks.spawn(weir_enrollment::run_observed_renewal(
             dialer.clone(),
@@ -121,7 +120,7 @@ impl NodeState {
 
 /// Sends `directory` to [`NodeState::directory`] if it is newer.
 pub fn publish_directory(sender: &watch::Sender<Option<Arc<Directory>>>, directory: &Arc<Directory>) {
-    let is_older = |held: &Option<Arc<Directory>>| held.as_ref().is_none_or(|it| it.version() < directory.version());
+    let is_older = |held: &Option<Arc<Directory>>| held.as_ref().is_none_or(|it| directory.is_newer_than(it));
     // The first check avoids the write lock, and the second covers a concurrent publisher.
     if is_older(&sender.borrow()) {
         sender.send_if_modified(|held| is_older(held).then(|| *held = Some(directory.clone())).is_some());
@@ -216,9 +215,9 @@ impl ControlPlane {
         }
     }
 
-    /// Long-polls the controller forever. `adopt` gets each answer, where `None` confirms the current directory, and
+    /// Long-polls the controller forever. `adopt` gets each verified answer, where `None` confirms the current directory, and
     /// returns the node's directory afterwards.
-    pub async fn follow_controller<Adopt>(self, adopt: impl Fn(Option<Update>) -> Adopt)
+    pub async fn follow_controller<Adopt>(self, adopt: impl Fn(Option<Arc<Directory>>) -> Adopt)
     where
         Adopt: Future<Output = Result<Option<Arc<Directory>>, DirectoryError>>,
     {
@@ -230,8 +229,8 @@ impl ControlPlane {
                 .into_iter()
                 .flatten()
                 .max_by_key(|directory: &Arc<Directory>| directory.version());
-            let result = match self.fetch_update(current.as_deref(), wait).await {
-                Ok(update) => adopt(update).await.map_err(Error::from),
+            let result = match self.fetch_directory(current.as_deref(), wait).await {
+                Ok(directory) => adopt(directory).await.map_err(Error::from),
                 Err(error) => Err(error),
             };
             match result {
@@ -303,9 +302,13 @@ impl ControlPlane {
         }
     }
 
-    /// Saves an update before it returns it. Every change enters the network here, so none is enforced or passed on
+    /// Saves a directory before it returns it. Every change enters the network here, so none is enforced or passed on
     /// while a crash of every node could lose it.
-    async fn fetch_update(&self, current: Option<&Directory>, wait: Duration) -> Result<Option<Update>, Error> {
+    async fn fetch_directory(
+        &self,
+        current: Option<&Directory>,
+        wait: Duration,
+    ) -> Result<Option<Arc<Directory>>, Error> {
         let identity = self.identity.borrow().clone();
         let mut poll = std::pin::pin!(poll_directory(&self.dialer, &identity, current, self.log.as_ref(), wait));
         let update = match tokio::time::timeout(CONTACT_TIMEOUT, &mut poll).await {
@@ -317,12 +320,15 @@ impl ControlPlane {
                 poll.await?
             }
         };
-        if let Some((cache, update)) = self.cache.as_ref().zip(update.as_ref())
-            && let Ok(directory) = Directory::apply_update(current, &identity.chain, Scope::Full, update.clone())
-        {
-            cache.save_with_timeout(Arc::new(directory)).await;
+        let directory =
+            match update.map(|update| Directory::apply_update(current, &identity.chain, Scope::Full, update)) {
+                None | Some(Err(DirectoryError::NotNewer { .. })) => return Ok(None),
+                Some(result) => Arc::new(result?),
+            };
+        if let Some(cache) = &self.cache {
+            cache.save_with_timeout(directory.clone()).await;
         }
-        Ok(update)
+        Ok(Some(directory))
     }
 
     fn record_poll_failure(&self, error: &Error, is_first: bool) {

@@ -10,6 +10,12 @@ const MIN_DECREASE: usize = 1 << 20;
 /// Trimming locks the heap and costs page faults later, so a gap between bursts must not cause it.
 const TRIM_DELAY: Duration = Duration::from_secs(5);
 
+/// Trims the heap once the temporary copies of a large directory have been freed.
+pub(crate) async fn trim_after_delay() {
+    tokio::time::sleep(TRIM_DELAY).await;
+    tokio::task::spawn_blocking(weir_transport::platform::trim_heap);
+}
+
 /// Follows buffers and objects separately, because objects outlive the traffic, and idle links keep their credit.
 #[derive(Default)]
 pub struct HeapTrimmer {

@@ -13,7 +13,7 @@ use weir_directory::{Identity, Role};
 use weir_proto::{
     Instant, KeySweep, Node,
     budget::{Budget, Reservation},
-    link::{Action, Connection, Dial, Link, LinkId, OutputUrgency, credit::CreditPool},
+    link::{Action, Connection, Dial, Link, LinkId, OutputUrgency, RENO_CONNECTION_COUNT, credit::CreditPool},
     wire::Hello,
 };
 use weir_transport::{DetachedSocket, DialError, Dialer, LinkTls, MAX_RECORD_SIZE, Priority, RecordLayer, platform};
@@ -745,8 +745,7 @@ fn select_congestion_control(connection: Connection) -> Option<&'static str> {
     match connection {
         // After a loss, Reno's window would stay below one round trip of keystrokes for many round trips.
         Connection::Interactive => Some("cubic"),
-        Connection::Bulk(..7) => None,
-        // These are dialed only on a path that is too fast and too lossy for seven Reno windows.
+        Connection::Bulk(..RENO_CONNECTION_COUNT) => None,
         Connection::Bulk(_) => Some("bbr"),
     }
 }

@@ -14,6 +14,10 @@ use crate::{backlog::TrafficClass, connection::Token};
 const MIN_ALLOWANCE: usize = 4 << 10;
 /// What the kernel adds to each write, beside an eighth of its size.
 const WRITE_OVERHEAD: usize = 1 << 10;
+/// Until its next review, a socket is charged its estimate while that has risen by less than this size and this part of
+/// its allowance. A path with delay would otherwise cost a system call for each write.
+const MAX_UNMEASURED_SIZE: usize = 256 << 10;
+const UNMEASURED_DIVISOR: usize = 16;
 /// No event reports an acknowledgement, so a socket is measured again after a delay. It doubles while nothing leaves.
 const MIN_BLOCKED_REVIEW_DELAY: Duration = Duration::from_millis(1);
 const MIN_REVIEW_DELAY: Duration = Duration::from_millis(50);
@@ -24,6 +28,7 @@ pub(crate) struct SendMemory {
     class: TrafficClass,
     /// The last measurement, and the cost of the writes since.
     estimate: usize,
+    measured_size: usize,
     charge: Reservation,
     client_charge: Reservation,
     /// A write waits for the socket to drain.
@@ -42,8 +47,12 @@ impl SendMemory {
         if size < self.estimate {
             self.review_delay = Duration::ZERO;
         }
-        self.estimate = size;
-        let charged_size = if size > MIN_ALLOWANCE { size } else { 0 };
+        (self.estimate, self.measured_size) = (size, size);
+        self.charge_estimate();
+    }
+
+    fn charge_estimate(&mut self) {
+        let charged_size = if self.estimate > MIN_ALLOWANCE { self.estimate } else { 0 };
         // The memory is in use whether or not the budget has room.
         if !self.charge.try_resize(charged_size, 0) {
             let _ = self.charge.try_resize(charged_size.min(self.charge.size() + self.charge.budget().available()), 0);
@@ -84,6 +93,7 @@ impl SendLimiter {
         SendMemory {
             class,
             estimate: 0,
+            measured_size: 0,
             charge: self.pool.budget().create_reservation(),
             client_charge: self.pool.create_socket_usage(),
             is_blocked: false,
@@ -123,10 +133,15 @@ impl SendLimiter {
         measure: impl FnOnce() -> usize,
     ) {
         memory.estimate += size + size / 8 + WRITE_OVERHEAD;
-        if memory.estimate > MIN_ALLOWANCE {
-            memory.record_measurement(measure());
-            self.schedule_review(now, token, memory);
+        if memory.estimate <= MIN_ALLOWANCE {
+            return;
         }
+        let get_max_size = || MAX_UNMEASURED_SIZE.min(self.get_allowance(memory) / UNMEASURED_DIVISOR);
+        if memory.review_at <= now + MIN_REVIEW_DELAY && memory.estimate - memory.measured_size < get_max_size() {
+            return memory.charge_estimate();
+        }
+        memory.record_measurement(measure());
+        self.schedule_review(now, token, memory);
     }
 
     pub fn next_deadline(&self) -> Instant {
@@ -213,6 +228,27 @@ mod tests {
         assert!(fill_socket(&mut limiter, token, TrafficClass::Shared).estimate > LIMIT / 5);
         drop(stalled);
         assert_eq!((budget.reserved(), limiter.pool.get_socket_allowance(0)), (0, LIMIT / 8 * 7 * 15 / 16 / 2));
+    }
+
+    #[test]
+    fn paced_writes_are_charged_at_once_and_measured_only_by_reviews() {
+        const HELD_SIZE: usize = 50 << 10;
+        let (mut limiter, budget, token) = create_limiter();
+        let (mut memory, measurement_count) = (limiter.add_socket(TrafficClass::Client), std::cell::Cell::new(0));
+        let measure = || {
+            measurement_count.update(|count| count + 1);
+            HELD_SIZE
+        };
+        for milliseconds in (0..1000).step_by(2) {
+            let now = Instant::ZERO + Duration::from_millis(milliseconds);
+            while limiter.pop_due_review(now).is_some() {
+                limiter.review_socket(now, (token, &mut memory), measure);
+            }
+            limiter.limit_write(now, (token, &mut memory), BATCH_SIZES, measure).unwrap();
+            limiter.record_write(now, (token, &mut memory), 4000, measure);
+            assert!((HELD_SIZE..HELD_SIZE + MAX_UNMEASURED_SIZE).contains(&budget.reserved()));
+        }
+        assert!(measurement_count.get() <= 22, "{} measurements for 500 writes", measurement_count.get());
     }
 
     #[test]

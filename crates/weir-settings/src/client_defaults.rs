@@ -49,10 +49,12 @@ pub fn check_default(key: &str, value: &Value) -> Result<Vec<(Option<Destination
     }
 }
 
-/// A pattern such as `*.com` or `*example.com` would let a page on anyone's domain use every laptop's ports.
+/// A pattern such as `*.com`, `*example.com` or `*.0.1` would let a page on anyone's host use every laptop's ports.
 fn check_wildcards(patterns: &[String]) -> Result<(), String> {
     let is_unbounded = |pattern: &&String| {
-        normalize_host(pattern).rsplit_once('*').is_some_and(|(_, suffix)| suffix.matches('.').count() < 2)
+        let is_address = |suffix: &str| suffix.bytes().all(|byte| byte == b'.' || byte.is_ascii_digit());
+        let pattern = normalize_host(pattern);
+        pattern.rsplit_once('*').is_some_and(|(_, suffix)| suffix.matches('.').count() < 2 || is_address(suffix))
     };
     patterns.iter().find(is_unbounded).map_or(Ok(()), |pattern| {
         Err(format!(

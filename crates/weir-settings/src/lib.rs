@@ -2,4 +2,5 @@
 
 pub mod client_defaults;
 pub mod optional_address;
+pub mod syntax;
 pub mod value;

@@ -25,7 +25,7 @@ pub(crate) struct PeerState {
     pub has_error: bool,
     /// A FIN has arrived, or the connection has ended.
     pub is_input_closed: bool,
-    /// Keepalive and window probes since the last acknowledgement.
+    /// Keepalive and window probes since the last acknowledgement. 0 unless `has_error` is set.
     pub probe_count: u8,
 }
 
@@ -263,11 +263,11 @@ mod system {
         let mut entry = libc::pollfd { fd: socket.as_raw_fd(), events: libc::POLLRDHUP, revents: 0 };
         // SAFETY: `entry` is one valid `pollfd`.
         unix::check_status(unsafe { libc::poll(&raw mut entry, 1, 0) })?;
-        let info = get_tcp_info(socket)?;
+        let has_error = entry.revents & libc::POLLERR != 0;
         Ok(PeerState {
-            has_error: entry.revents & libc::POLLERR != 0,
+            has_error,
             is_input_closed: entry.revents & libc::POLLRDHUP != 0,
-            probe_count: info.tcpi_probes,
+            probe_count: if has_error { get_tcp_info(socket)?.tcpi_probes } else { 0 },
         })
     }
 

@@ -6,12 +6,12 @@ use socket2::{Domain, Socket, Type};
 use tokio::{net::TcpStream, time::timeout};
 use weir_transport::{local_socket, platform};
 
-use crate::{session::Session, splicer::Attempt};
+use crate::{session::DeviceContext, splicer::Attempt};
 
 /// The splicer answers a mirror's SYN at once, unless a firewall or a full queue drops it.
 const MIRROR_TIMEOUT: Duration = Duration::from_secs(10);
 
-pub async fn serve_attempt(session: Arc<Session>, attempt: Attempt) {
+pub async fn serve_attempt(session: Arc<DeviceContext>, attempt: Attempt) {
     match open_stream(&session, attempt).await {
         Ok(_) => session.splicer.lock().accept_attempt(attempt),
         // The mirror of an earlier connection with these addresses is still open, or the SYN was a late duplicate.
@@ -23,7 +23,7 @@ pub async fn serve_attempt(session: Arc<Session>, attempt: Attempt) {
     }
 }
 
-async fn open_stream(session: &Session, attempt: Attempt) -> io::Result<weir_endpoint::Attached> {
+async fn open_stream(session: &DeviceContext, attempt: Attempt) -> io::Result<weir_endpoint::Attached> {
     if !session.gateway.allows_socket(attempt.key.local, attempt.key.remote) {
         return Err(io::Error::other("the socket belongs to another user"));
     }

@@ -21,7 +21,7 @@ mod sender_filter;
 mod session;
 mod splicer;
 
-pub use helper::{HelperOptions, restore_resolver, serve_helper};
+pub use helper::{HelperOptions, abort_orphaned_connections, restore_resolver, serve_helper};
 pub use pool::Pool;
 pub use protocol::is_helper_running;
 pub use session::Tun;

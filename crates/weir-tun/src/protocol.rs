@@ -27,8 +27,8 @@ use crate::{Pool, names::CapturedNames};
 
 /// An abstract name belongs to the network namespace, as the device does, and leaves no file behind.
 const SOCKET_NAME: &str = "weir-tun";
-/// The device, and a UDP and a TCP socket for DNS.
-const MAX_DESCRIPTOR_COUNT: usize = 3;
+/// The device, and a UDP and a TCP socket for each of three DNS addresses.
+const MAX_DESCRIPTOR_COUNT: usize = 7;
 const MAX_MESSAGE_SIZE: u64 = 4 << 20;
 
 /// From the client: what it serves.

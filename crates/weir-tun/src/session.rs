@@ -31,7 +31,10 @@ use crate::{
     capture::{exclude_hosts, list_infrastructure_hosts, select_patterns},
     connections::serve_attempt,
     device::{Device, DeviceSplicer},
-    dns,
+    dns::{
+        self,
+        router::{CLIENT_SERVER, Router},
+    },
     metrics::Metrics,
     packet::{MAX_PACKET_SIZE, Packet, Payload, build_datagram, build_port_unreachable},
     pool::Side,
@@ -92,7 +95,7 @@ fn report_status(gateway: &DeviceGateway, status: TunStatus) {
 }
 
 /// What the tasks of one device share.
-pub(crate) struct Session {
+pub(crate) struct DeviceContext {
     pub gateway: DeviceGateway,
     pub metrics: Metrics,
     pub pool: Pool,
@@ -102,6 +105,7 @@ pub(crate) struct Session {
     pub network: watch::Sender<NetworkState>,
     /// Their names are never captured.
     pub infrastructure_hosts: Mutex<BTreeSet<String>>,
+    router: Arc<Router>,
 }
 
 async fn run_session(
@@ -120,8 +124,9 @@ async fn run_session(
     if gateway.allows_other_users() && state.has_sender_filter {
         detach_filter(device.as_fd())?;
     }
-    let device = Device::new(device)?;
-    let session = Arc::new(Session {
+    let (device, router) = (Device::new(device)?, Arc::<Router>::default());
+    router.resolvers.write().clone_from(&state.resolvers);
+    let session = Arc::new(DeviceContext {
         gateway: gateway.clone(),
         metrics: metrics.clone(),
         pool: state.pool,
@@ -130,11 +135,15 @@ async fn run_session(
         address_book: Mutex::new(AddressBook::load(state.pool, state_directory.path().join(ADDRESS_FILE))?),
         network: watch::Sender::new(state),
         infrastructure_hosts: Mutex::default(),
+        router,
     });
     let (mut dns_servers, mut tasks) = (JoinSet::new(), JoinSet::new());
-    dns_sockets
-        .into_iter()
-        .try_for_each(|descriptor| dns::start_server(&mut dns_servers, &session, session.pool, descriptor.into()))?;
+    for socket in dns_sockets.into_iter().map(socket2::Socket::from) {
+        match socket.local_addr()?.as_socket().is_some_and(|address| address.ip() == CLIENT_SERVER) {
+            true => dns::start_server(&mut dns_servers, &session, session.pool, socket)?,
+            false => dns::start_server(&mut dns_servers, &session.router, session.pool, socket)?,
+        }
+    }
     let follow_network = states.try_for_each(async |state| {
         if state.is_configured && metrics.is_active.set(1) == 0 {
             tracing::info!(event = "tun_started", pool = %state.pool);
@@ -147,6 +156,7 @@ async fn run_session(
                 None => TunStatus::Waiting,
             },
         );
+        session.router.resolvers.write().clone_from(&state.resolvers);
         session.network.send_replace(state);
         Ok(())
     });
@@ -166,7 +176,7 @@ async fn run_session(
     result
 }
 
-impl Session {
+impl DeviceContext {
     /// Returns only if the device fails.
     async fn serve_packets(self: &Arc<Self>, tasks: &mut JoinSet<()>) -> io::Error {
         let (mut flows, mut buffer) = (self.gateway.create_flow_table(), vec![0; MAX_PACKET_SIZE + MARK_SIZE]);
@@ -259,6 +269,7 @@ impl Session {
                 is_lookup_due = !exclude_hosts(&mut capture, hosts, LOOKUP_TIMEOUT).await;
             }
             if sent_capture.replace(capture.clone()).as_ref() != Some(&capture) {
+                self.router.names.write().clone_from(&capture.names);
                 protocol::send_message(writer, &capture).await?;
             }
             let is_incomplete = is_lookup_due && !capture.subnets.is_empty();

@@ -59,6 +59,9 @@ pub async fn run_command(command: ForwardCommand, config: Config) -> Result<()> 
                 (None, None) => " once the client starts or gets SIGHUP, because client.control is off",
             };
             println!("{address} leads to {service}{condition}.");
+            if let Some(previous) = previous.filter(|previous| *previous != address) {
+                println!("It replaces the forward on {previous}.");
+            }
         }
         ForwardCommand::Remove { service } => {
             let previous = match &control {

@@ -29,6 +29,8 @@ use weir_local::ControlClient;
 
 use crate::config::Config;
 
+const PAC_COMMAND: &str = "run-pac";
+
 /// Reach private services through relays when both ends can only dial out
 #[derive(Parser)]
 #[command(name = "weir", version)]
@@ -90,10 +92,13 @@ enum Command {
     #[cfg(target_os = "linux")]
     #[command(name = weir_local::WATCHER_COMMAND, hide = true)]
     WatchBacklogs,
+    #[command(name = PAC_COMMAND, hide = true)]
+    RunPac,
 }
 
 fn main() -> ExitCode {
     logging::install_panic_hook();
+    weir_transport::enable_pac_processes(PAC_COMMAND);
     let command_line = CommandLine::try_parse().unwrap_or_else(|error| {
         _ = error.print();
         std::process::exit(error.use_stderr().into())
@@ -166,6 +171,7 @@ fn run_command(CommandLine { config: config_path, command }: CommandLine) -> Res
         }
         #[cfg(target_os = "linux")]
         Command::WatchBacklogs => weir_local::watch_backlogs()?,
+        Command::RunPac => run_single_threaded(async { Ok(weir_transport::serve_pac_process().await?) })?,
         Command::CheckConfig => {
             let config = load_config()?;
             config.check_client_addresses()?;

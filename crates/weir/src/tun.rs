@@ -28,8 +28,12 @@ pub enum TunCommand {
     Uninstall,
     /// Run the helper in the foreground, for another service manager
     Serve(HelperArguments),
-    /// Remove what a helper that was killed has left in /etc/resolv.conf
-    Restore,
+    /// Remove what a helper that was killed has left: its lines in /etc/resolv.conf, and dead connections
+    Restore {
+        /// That helper's range of synthetic addresses
+        #[arg(long, value_name = "SUBNET", default_value_t)]
+        pool: Pool,
+    },
 }
 
 #[derive(clap::Args)]
@@ -62,7 +66,11 @@ pub async fn run_command(command: TunCommand) -> Result<()> {
     match command {
         TunCommand::Install(arguments) => install_service(arguments.to_options()?).await,
         TunCommand::Uninstall => uninstall_service(),
-        TunCommand::Restore => Ok(weir_tun::restore_resolver()?),
+        TunCommand::Restore { pool } => {
+            let result = weir_tun::restore_resolver();
+            weir_tun::abort_orphaned_connections(pool).await;
+            Ok(result?)
+        }
         TunCommand::Serve(arguments) => {
             let (options, mut stop_signals) = (arguments.to_options()?, StopSignals::new()?);
             logging::start(&Config::default().log)?;
@@ -125,7 +133,7 @@ fn format_unit(executable: &Path, HelperOptions { user_id, pool }: HelperOptions
     format!(
         "[Unit]\nDescription=Weir TUN helper\nAfter=systemd-resolved.service\nStartLimitIntervalSec=0\n\n\
          [Service]\nExecStart={executable} tun serve --user {user_id} --pool {pool}\n\
-         ExecStopPost={executable} tun restore\nRestart=always\nRestartSec=1\n\
+         ExecStopPost={executable} tun restore --pool {pool}\nRestart=always\nRestartSec=1\n\
          CapabilityBoundingSet=CAP_NET_ADMIN CAP_NET_BIND_SERVICE CAP_DAC_OVERRIDE CAP_BPF\nNoNewPrivileges=yes\n\n\
          [Install]\nWantedBy=multi-user.target\n"
     )

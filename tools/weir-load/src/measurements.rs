@@ -220,6 +220,14 @@ impl Measurements {
         total
     }
 
+    /// Returns the number of open streams at the end of each second.
+    pub(crate) fn list_open_counts(&self) -> impl Iterator<Item = i64> {
+        self.seconds.iter().scan(0, |count, second| {
+            *count += second.opened_count as i64 - second.closed_count as i64;
+            Some(*count)
+        })
+    }
+
     /// Returns the figures of `window`, which `docs/testing.md` defines.
     pub fn summarize(&self, window: Window) -> Value {
         let mut total = self.merge_seconds(window.clone());
@@ -229,16 +237,12 @@ impl Measurements {
         let uninterrupted = total.uninterrupted_excess.get_percentile_ms(99.0).zip(baseline.get_percentile_ms(50.0));
         // A lost keystroke has no round trip, so a percentile would understate the delay.
         let get_added = |rank| total.added.get_percentile_ms(rank).filter(|_| total.lost_keystroke_count == 0);
-        let open_counts = self.seconds.iter().scan(0, |count, second| {
-            *count += second.opened_count as i64 - second.closed_count as i64;
-            Some(*count)
-        });
         let mut seconds = self.seconds.iter().take(window.end).skip(window.start);
         let last_error_index = seconds.rposition(|second| !second.errors.is_empty() || second.lost_keystroke_count > 0);
         let mut summary = json!({
             "seconds": format!("{window:?}"),
             "duration_s": window.len(),
-            "peak_open_streams": open_counts.take(window.end).skip(window.start).max(),
+            "peak_open_streams": self.list_open_counts().take(window.end).skip(window.start).max(),
             "opened_streams": total.opened_count,
             "goodput_gbit_s": (total.bytes.count_bits() / window.len() as f64).round() / 1e9,
             "lost_streams": total.lost_stream_count,

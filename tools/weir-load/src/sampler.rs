@@ -2,12 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io::Write;
+use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use rustix::param::clock_ticks_per_second;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -94,26 +95,39 @@ fn read_process_values(pid_file: &Path) -> Option<Values> {
         0 => fs::read_dir(&descriptors).ok()?.count() as u64,
         count => count,
     };
+    let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    // The command's name, which may contain spaces, ends at the last parenthesis. `stime` is the 13th field after it.
+    let system_ticks: f64 = stat.rsplit_once(')')?.1.split_whitespace().nth(12)?.parse().ok()?;
+    let read_run_queue_nanoseconds = |task: io::Result<fs::DirEntry>| -> Option<f64> {
+        fs::read_to_string(task.ok()?.path().join("schedstat")).ok()?.split(' ').nth(1)?.parse().ok()
+    };
+    let run_queue_nanoseconds: f64 =
+        fs::read_dir(format!("/proc/{pid}/task")).ok()?.filter_map(read_run_queue_nanoseconds).sum();
     Some(Values::from([
         ("cpu_seconds".into(), usage.cpu_seconds?),
+        ("system_seconds".into(), system_ticks / clock_ticks_per_second() as f64),
+        ("run_queue_seconds".into(), run_queue_nanoseconds / 1e9),
         ("rss_bytes".into(), usage.rss_bytes? as f64),
         ("peak_rss_bytes".into(), usage.peak_rss_bytes? as f64),
         ("descriptors".into(), descriptor_count as f64),
     ]))
 }
 
-/// The whole host's busy CPU time, the runnable time that its hypervisor took, and its TCP memory.
+/// The whole host's CPU time by state, its sent TCP segments and its TCP memory.
 fn read_host_values() -> Values {
     let read_numbers = |path: &str, prefix: &str| -> Vec<f64> {
         let text = fs::read_to_string(path).unwrap_or_default();
-        let line = text.lines().find(|line| line.starts_with(prefix)).unwrap_or_default();
+        let line = text.lines().rfind(|line| line.starts_with(prefix)).unwrap_or_default();
         line.split_whitespace().filter_map(|field| field.parse().ok()).collect()
     };
     let mut values = Values::new();
-    if let [user, nice, system, _, _, interrupt, soft_interrupt, steal, ..] = read_numbers("/proc/stat", "cpu ")[..] {
-        let ticks_per_second = rustix::param::clock_ticks_per_second() as f64;
-        values.insert("cpu_seconds".into(), (user + nice + system + interrupt + soft_interrupt) / ticks_per_second);
-        values.insert("steal_seconds".into(), steal / ticks_per_second);
+    if let [user, nice, system, idle, disk, irq, soft_irq, steal, ..] = read_numbers("/proc/stat", "cpu ")[..] {
+        let busy = user + nice + system + irq + soft_irq;
+        let states = [("cpu", busy), ("interrupt", irq + soft_irq), ("steal", steal), ("disk", disk), ("idle", idle)];
+        values.extend(states.map(|(name, ticks)| (format!("{name}_seconds"), ticks / clock_ticks_per_second() as f64)));
+    }
+    if let Some(&[sent_count, retransmitted_count]) = read_numbers("/proc/net/snmp", "Tcp:").get(10..12) {
+        values.extend([("sent_segments".into(), sent_count), ("retransmitted_segments".into(), retransmitted_count)]);
     }
     if let Some(page_count) = read_numbers("/proc/net/sockstat", "TCP:").last() {
         values.insert("socket_memory_bytes".into(), page_count * rustix::param::page_size() as f64);

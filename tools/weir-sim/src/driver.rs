@@ -8,7 +8,7 @@ use std::{
 use weir_directory::VerifyingKey;
 use weir_proto::{
     Instant, Node,
-    link::{Action, Connection, Dial, LinkId},
+    link::{Action, Connection, Dial, LinkId, RENO_CONNECTION_COUNT},
     wire::{CloseReason, CpuLoad, Frame, Hello, Item, MAX_RECORD_SIZE, MIN_RECORD_CAPACITY, read_item},
 };
 
@@ -57,6 +57,7 @@ impl Simulation {
             let (percent, delay) = match load {
                 CpuLoad::Normal => (0, Duration::ZERO),
                 CpuLoad::Saturated => (88, Duration::ZERO),
+                CpuLoad::Congested => (95, Duration::from_millis(5)),
                 CpuLoad::Overloaded => (100, Duration::from_millis(50)),
             };
             with_node!(self.workers[worker].machine, node => node.links().record_cpu_load(percent));
@@ -170,7 +171,7 @@ impl Simulation {
     ) -> SocketId {
         let algorithm = match connection {
             Connection::Interactive => TcpAlgorithm::Cubic,
-            Connection::Bulk(7..) if self.topology.has_linux_kernels => TcpAlgorithm::LossTolerant,
+            Connection::Bulk(RENO_CONNECTION_COUNT..) if self.topology.has_linux_kernels => TcpAlgorithm::LossTolerant,
             Connection::Bulk(_) => TcpAlgorithm::Reno,
         };
         let socket = self.network.create_connection(&self.topology, dialer, relay, algorithm);

@@ -177,8 +177,8 @@ fn compute_earlier_expiry(snapshot: &Snapshot, certificate: &AdminCertificate) -
 
 /// Refuses a name that belongs to a relay, a connector or an unrevoked technician.
 pub(super) fn check_admin_name(snapshot: &Snapshot, name: &Name) -> Result<(), Refusal> {
-    let active_kind = snapshot.get_account(name).and_then(Account::get_active_kind);
-    match Kind::find_in_topology(snapshot.contents(), name.as_str()).or(active_kind) {
+    let reserved_kind = snapshot.get_account(name).and_then(Account::get_reserved_kind);
+    match Kind::find_in_topology(snapshot.contents(), name.as_str()).or(reserved_kind) {
         None | Some(Kind::Admin) => Ok(()),
         Some(kind) => Err(refuse_input(None, format!("{name:?} is already the name of {}", kind.get_noun_phrase()))),
     }

@@ -143,7 +143,10 @@ impl AdminRun<'_> {
                 (AdminRequest::SetGroups { name, groups }, Some(confirmation))
             }
             AdminCommand::Link { name, subject, none } => {
-                let confirmation = format!("{name} can {} sign in.", if none { "no longer" } else { "now" });
+                let confirmation = match none {
+                    true => format!("{name} can no longer sign in, unless SCIM has an externalId for that user."),
+                    false => format!("{name} can now sign in."),
+                };
                 (AdminRequest::Link { name, subject }, Some(confirmation))
             }
             AdminCommand::AllowRemovals { count } => {
@@ -223,14 +226,19 @@ impl AdminRun<'_> {
     async fn create_network(&self, addresses: Vec<String>, name: Name) -> Result<String, Error> {
         let AdminContext { controller, state_directory, .. } = self.context;
         let path = self.get_credential_path();
-        check_creatable(&path)?;
-        let mut is_admin_saved = false;
-        let save_admin = || self.issue_credential(name, AdminRole::Owner)?.save(&path).map(|()| is_admin_saved = true);
+        let staged_key = state_directory.load_file::<KeyFile>(key_file::STAGED_FILE_NAME)?;
+        let is_from_interrupted_run = staged_key.is_some_and(|staged| {
+            AdminCredential::load(&path).is_ok_and(|it| it.pinned_key == staged.authority.chain().newest_key())
+        });
+        if !is_from_interrupted_run {
+            check_creatable(&path)?;
+        }
+        let save_admin = |authority: &Authority| {
+            let lifetime = controller.admin_credential_lifetime;
+            AdminCredential::sign_with_authority(authority, name, AdminRole::Owner, lifetime).save(&path)
+        };
         let result =
             Controller::create_network_with(controller.clone(), state_directory.clone(), addresses, save_admin).await;
-        if result.is_err() && is_admin_saved {
-            let _ = std::fs::remove_file(&path);
-        }
         result?.close().await;
         let key_path = state_directory.path().join(key_file::FILE_NAME);
         Ok(self.confirm_file(&format!("Created the network. Back up {}.\nAdmin credential", key_path.display()), &path))

@@ -10,7 +10,7 @@ use std::{
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
-use weir_directory::{Name, SigningKey, StateDirectory, VerifyingKey};
+use weir_directory::{Authority, Name, SigningKey, StateDirectory, VerifyingKey};
 use weir_enrollment::{
     Client,
     api::{Refusal, encode_authorization},
@@ -65,9 +65,13 @@ impl AdminCredential {
         role: AdminRole,
         lifetime: Duration,
     ) -> Result<Self, Error> {
-        let (authority, key) = (KeyFile::load(state_directory)?.authority, SigningKey::generate(&mut rand::rng()));
+        Ok(Self::sign_with_authority(&KeyFile::load(state_directory)?.authority, name, role, lifetime))
+    }
+
+    pub(super) fn sign_with_authority(authority: &Authority, name: Name, role: AdminRole, lifetime: Duration) -> Self {
+        let key = SigningKey::generate(&mut rand::rng());
         let certificate = AdminCertificate::new(
-            &authority,
+            authority,
             name,
             role,
             create_serial_number(0),
@@ -75,7 +79,12 @@ impl AdminCredential {
             get_unix_seconds(),
             lifetime,
         );
-        Ok(Self { key, certificate, pinned_key: authority.chain().newest_key(), controllers: authority.controllers })
+        Self {
+            key,
+            certificate,
+            pinned_key: authority.chain().newest_key(),
+            controllers: authority.controllers.clone(),
+        }
     }
 
     pub fn load(path: &Path) -> Result<Self, Error> {

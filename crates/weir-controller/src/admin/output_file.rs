@@ -14,8 +14,9 @@ pub(super) fn check_creatable(path: &Path) -> Result<(), Error> {
     if path.exists() {
         return Err(Error::FileExists(path.into()));
     }
-    write_file(path, &[0; PROBE_SIZE])?;
-    fs::remove_file(path).map_err(describe_failure(path))
+    // A probe under the final name would block the repetition of a command that is killed meanwhile.
+    let probe = create_temporary_file(path).map_err(describe_failure(path))?;
+    write_private_file(&probe, &[0; PROBE_SIZE]).map_err(describe_failure(path))
 }
 
 pub(super) fn write_file(path: &Path, contents: &[u8]) -> Result<(), Error> {

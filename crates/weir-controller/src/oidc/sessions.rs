@@ -33,7 +33,7 @@ use crate::{
 const LOCK_COUNT: usize = 256;
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Session {
+pub(crate) struct ProviderSession {
     /// How often the provider has replaced the token.
     rotation_count: u64,
     refresh_token: String,
@@ -68,7 +68,7 @@ impl Logins {
     pub async fn redeem_proof(
         &self,
         request: LoginRequest,
-    ) -> Result<Result<(Admission, Session), LoginReply>, Refusal> {
+    ) -> Result<Result<(Admission, ProviderSession), LoginReply>, Refusal> {
         let (grant, nonce) = match &request.proof {
             LoginProof::Code { code, verifier, redirect_uri } => (
                 vec![
@@ -111,7 +111,7 @@ impl Logins {
         let confirmation = Confirmation { subject: subject.clone(), groups: self.read_groups(&claims)? };
         Ok(Ok((
             Admission { confirmation, name, request },
-            Session { rotation_count: 0, refresh_token, subject, user_id },
+            ProviderSession { rotation_count: 0, refresh_token, subject, user_id },
         )))
     }
 
@@ -128,7 +128,7 @@ impl Logins {
         task.await.unwrap_or(Err(Refusal::Unavailable.into()))
     }
 
-    pub fn seal_session(&self, credential: &Credential, session: &Session) -> Vec<u8> {
+    pub fn seal_session(&self, credential: &Credential, session: &ProviderSession) -> Vec<u8> {
         self.controller.key_file.seal_session(&encode(&(&credential.name, credential.generation)), encode(session))
     }
 
@@ -142,8 +142,9 @@ impl Logins {
         let query = sqlx::query_scalar("SELECT sealed_session FROM login_sessions WHERE name = $1 AND generation = $2");
         let query = query.bind(device.0.as_str()).bind(device.1 as i64);
         let stored: Option<Vec<u8>> = query.fetch_optional(&self.controller.database.pool).await?;
-        let open_session =
-            |sealed: Vec<u8>| decode::<Session>(&self.controller.key_file.open_session(&encode(&device), &sealed)?);
+        let open_session = |sealed: Vec<u8>| {
+            decode::<ProviderSession>(&self.controller.key_file.open_session(&encode(&device), &sealed)?)
+        };
         let session =
             stored.into_iter().chain(sealed_session).filter_map(open_session).max_by_key(|it| it.rotation_count);
         let require_login = |cause: &str| Refusal::LoginRequired(cause.into());
@@ -172,7 +173,7 @@ impl Logins {
     async fn read_refreshed_groups(
         &self,
         tokens: &Tokens,
-        session: &Session,
+        session: &ProviderSession,
     ) -> Result<Option<Vec<Name>>, ProviderError> {
         let (claims, groups_claim) =
             (self.provider.verify_id_token(tokens, None).await?, &self.provider.config.groups_claim);
@@ -185,7 +186,7 @@ impl Logins {
         }
     }
 
-    async fn save_session(&self, credential: &Credential, session: &Session) -> Result<(), Error> {
+    async fn save_session(&self, credential: &Credential, session: &ProviderSession) -> Result<(), Error> {
         let (config, now) = (&self.controller.config, get_unix_seconds());
         let expires_at =
             now.saturating_add(config.credential_lifetime.saturating_add(config.renewal_grace_period).as_secs());

@@ -136,30 +136,6 @@ mod tests {
         }
     }
 
-    #[tokio::test]
-    async fn startup_message_has_only_parameters_that_pgbouncer_accepts() {
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let url = format!("postgres://weir@{}/weir?sslmode=disable", listener.local_addr().unwrap());
-        let config = crate::ControllerConfig { database: Some(url), ..Default::default() };
-        let state_directory = weir_directory::StateDirectory::new("unused");
-        let read_parameters = async {
-            loop {
-                let mut stream = listener.accept().await.unwrap().0;
-                let Ok(length) = stream.read_u32().await else { continue };
-                let mut body = vec![0; length as usize - 4];
-                stream.read_exact(&mut body).await.unwrap();
-                break String::from_utf8(body.split_off(4)).unwrap();
-            }
-        };
-        let parameters = tokio::select! {
-            parameters = read_parameters => parameters,
-            result = crate::database::Database::connect(&config, &state_directory) => panic!("{:?}", result.err()),
-        };
-        let mut names: Vec<_> = parameters.strip_suffix("\0\0").unwrap().split('\0').step_by(2).collect();
-        names.sort_unstable();
-        assert_eq!(names, ["DateStyle", "TimeZone", "client_encoding", "database", "user"]);
-    }
-
     #[test]
     fn other_host_needs_verified_tls_or_an_explicit_disable() {
         let select_mode = |query: &str, address: &str| {

@@ -2,7 +2,7 @@
 
 use std::{
     collections::{BTreeMap, HashSet},
-    net::SocketAddr,
+    net::{Ipv4Addr, SocketAddr, ToSocketAddrs},
     path::PathBuf,
     sync::Mutex,
     time::Duration,
@@ -61,6 +61,21 @@ pub(crate) struct Server {
     pub tls: TlsSettings,
     /// The addresses of the name that the latest dials could not reach. They are tried last.
     pub failed_addresses: Mutex<HashSet<SocketAddr>>,
+}
+
+impl Server {
+    /// Fails if every dial would refuse the settings. A name that does not resolve counts as another host's.
+    pub fn check_tls_settings(&self) -> Result<(), String> {
+        let has_loopback_address = || {
+            let mut addresses = (self.address.as_str(), self.port).to_socket_addrs().into_iter().flatten();
+            addresses.any(|address| address.ip().to_canonical().is_loopback())
+        };
+        let remote_mode = self.tls.select_mode(Ipv4Addr::UNSPECIFIED.into());
+        match remote_mode.or_else(|error| if has_loopback_address() { Ok(self.tls.mode) } else { Err(error) })? {
+            TlsMode::Disable => Ok(()),
+            _ => self.tls.create_connector().map(drop),
+        }
+    }
 }
 
 impl PostgreSqlUrl {

@@ -2,6 +2,7 @@
 
 mod failure;
 pub mod filter;
+mod ownership;
 mod patch;
 mod provisioning;
 mod query;

@@ -140,6 +140,9 @@ impl Transaction<'_> {
             (None, None) => return Ok((None, false)),
         };
         account.provider.get_or_insert_default().scim_id = Some(id);
+        // A token from before the takeover must not replace the groups when it is used.
+        let (groups, groups_version) = account.get_group_setting();
+        account.set_groups(groups.to_vec(), groups_version);
         let is_revoked_by_admin = account.is_revoked && !account.is_deactivated();
         account.is_revoked &= is_revoked_by_admin || !is_active;
         let old_attributes = previous.map(Resource::parse_attributes).unwrap_or_default();

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 
 use toml::{Spanned, Value};
-use weir_directory::{Name, Protocol};
+use weir_directory::{Name, Protocol, normalize_host};
 use weir_enrollment::api::Refusal;
 use weir_settings::client_defaults::check_default;
 
@@ -28,8 +28,22 @@ impl Topology<'_> {
                     return Err(refuse_value(format!("{listener} and {other} both listen on {address}")));
                 }
             }
+            let mut patterns = value.as_array().into_iter().flatten().filter_map(Value::as_str);
+            if let Some(pattern) = patterns.find(|pattern| key == "allowed_hosts" && spans_registrants(pattern)) {
+                return Err(refuse_value(format!(
+                    "{pattern:?} matches anyone's domain below a public suffix; expected a registered domain after \
+                     the wildcard"
+                )));
+            }
             defaults.insert(key.parse().expect("each accepted key is a name"), value.to_string());
         }
         Ok(defaults)
     }
+}
+
+/// Whether different owners can register hosts that match `pattern`. Clients lack the Public Suffix List, for its size.
+fn spans_registrants(pattern: &str) -> bool {
+    let pattern = normalize_host(pattern);
+    let domain = pattern.rsplit_once('*').and_then(|(_, suffix)| Some(suffix.split_once('.')?.1));
+    domain.is_some_and(|domain| psl::domain_str(&format!("label.{domain}")).is_none_or(|it| it.len() > domain.len()))
 }

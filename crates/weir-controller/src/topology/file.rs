@@ -99,7 +99,7 @@ impl<'a> Topology<'a> {
         let mut topology = Self { source: Source(text), ..Self::default() };
         let file: File = toml::from_str(text).map_err(|error| {
             let line = error.span().map(|span| topology.source.find_line(span.start));
-            refuse_input(line, error.message().trim_end())
+            refuse_input(line, weir_settings::syntax::describe_toml_error(text, &error))
         })?;
         topology.roaming_timeout = file.roaming_timeout.map(|it| it.0);
         topology.regions = topology.declare_names("region", &file.regions)?;

@@ -112,8 +112,8 @@ impl Transaction<'_> {
     fn check_node_names(&self, topology: &Topology<'_>) -> Result<(), Refusal> {
         for (name, offset) in &topology.nodes {
             let kind = if topology.relays.contains_key(name) { Kind::Relay } else { Kind::Connector };
-            let active_kind = self.get_account(name).and_then(Account::get_active_kind);
-            let current_kind = Kind::find_in_topology(&self.contents, name.as_str()).or(active_kind);
+            let reserved_kind = self.get_account(name).and_then(Account::get_reserved_kind);
+            let current_kind = Kind::find_in_topology(&self.contents, name.as_str()).or(reserved_kind);
             if let Some(other) = current_kind.filter(|current| *current != kind) {
                 let message = format!("{name:?} is already the name of {}", other.get_noun_phrase());
                 return Err(topology.refuse_at(*offset, message));

@@ -45,6 +45,11 @@ async fn invalid_or_unsafe_default_is_refused_with_its_line() {
         ("allowed_hosts = ['*.b.example', '*.com.']", "client.allowed_hosts: \"*.com.\" matches anyone's domain"),
         ("allowed_hosts = ['*b.example']", "client.allowed_hosts: \"*b.example\" matches anyone's domain"),
         ("allowed_hosts = ['a.b.example.*']", "client.allowed_hosts: \"a.b.example.*\" matches anyone's domain"),
+        ("allowed_hosts = ['*.a.co.uk', '*.CO.uk.']", "client.allowed_hosts: \"*.CO.uk.\" matches anyone's domain"),
+        ("allowed_hosts = ['*corp.co.uk']", "client.allowed_hosts: \"*corp.co.uk\" matches anyone's domain"),
+        ("allowed_hosts = ['a.github.io', '*.github.io']", "client.allowed_hosts: \"*.github.io\" matches anyone's"),
+        ("allowed_hosts = ['*.kobe.jp']", "client.allowed_hosts: \"*.kobe.jp\" matches anyone's domain"),
+        ("allowed_hosts = ['*.0.1']", "client.allowed_hosts: \"*.0.1\" matches anyone's domain"),
         ("tun = 'no'", "client.tun: invalid type"),
     ] {
         let error = network.apply_topology(&format!("{TOPOLOGY}[client]\n{lines}")).await.unwrap_err();

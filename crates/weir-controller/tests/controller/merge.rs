@@ -4,6 +4,10 @@ use std::{fs, time::Duration};
 
 use serde_json::json;
 use weir_directory::{AdmissionError, Authority, Credential, Identity, NodeKeys};
+use weir_enrollment::{
+    Client, LogCopy,
+    api::{POLL_PATH, PollReply, PollRequest, Upload, encode_authorization},
+};
 
 use crate::{staff::sync_rows, support::*};
 
@@ -62,6 +66,34 @@ async fn directory_that_arrives_before_its_log_revokes_nobody() {
     relay.synchronize_directory().await;
     assert_eq!(network.get_state("bo").await, "enrolled");
     assert_eq!([relay.is_authorized(&bo, "ssh"), relay.admit_node(&bo).is_ok()], [true; 2]);
+}
+
+#[tokio::test]
+async fn entry_that_is_written_during_an_upload_truncates_no_copy() {
+    let (mut network, mut relay, _) = start_with_backup().await;
+    for name in ["bo", "cy", "di"] {
+        network.add_node(&format!("{name} --group field")).await;
+    }
+    restore_and_fork(&mut network, &mut relay, Some("backup.db")).await;
+    let (log, dialer) = (LogCopy::new(relay.state_directory.clone()), create_dialer());
+    let client = Client {
+        dialer: &dialer,
+        addresses: relay.identity.controllers.clone(),
+        key: &relay.identity.keys.signing,
+        pinned_key: relay.identity.chain.newest_key(),
+        authorization: Some(encode_authorization(&relay.identity.signed_credential)),
+    };
+    let send_poll = async |upload| -> PollReply {
+        let request = PollRequest { held: None, log: Some(log.get_held_log().await), upload, wait: Duration::ZERO };
+        client.send_request(POLL_PATH, &request, Duration::from_secs(30)).await.unwrap()
+    };
+    let reply = send_poll(None).await;
+    let PollReply::BlocksRequired { sequence: sequence @ 1.. } = reply else { panic!("{reply:?}") };
+    network.run_admin("set-groups ada ops").await.unwrap();
+    let reply = send_poll(Some(Upload::Blocks(log.read_blocks(sequence).await.unwrap()))).await;
+    assert!(matches!(reply, PollReply::BlocksRequired { sequence: 0 }), "{reply:?}");
+    relay.synchronize_directory().await;
+    assert_eq!(network.get_state("di").await, "enrolled");
 }
 
 #[tokio::test]

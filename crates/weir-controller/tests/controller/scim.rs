@@ -392,3 +392,46 @@ async fn deleted_user_gets_no_other_account_and_a_claim_keeps_no_group_that_the_
     cy.renew_identity().await.unwrap();
     assert_eq!(scim.get_groups("cy").await, json!([]));
 }
+
+#[tokio::test]
+async fn admin_commands_do_not_contradict_the_provider() {
+    let scim = Scim::start(None).await;
+    let network = &scim.api.network;
+    let users = [scim.create_user("ada").await, scim.create_user("bo").await];
+    scim.create_group("field", &users[..1]).await;
+    scim.patch_resource(&users[1], create_activation(false)).await;
+    std::fs::write(network.get_path("staff.csv"), "name,groups\ncy,ops\nada,ops\nbo,\n").unwrap();
+    for (command, expected) in [
+        ("invite --csv @staff.csv", "line 3: SCIM manages \"ada\""),
+        ("invite --csv @staff.csv --re-enroll", "line 4: SCIM has deactivated \"bo\""),
+        ("invite ada --group ops --device phone", "SCIM manages"),
+        ("invite bo --re-enroll", "SCIM has deactivated"),
+        ("add-token bo --role auditor", "already the name of a technician"),
+        ("set-groups ada ops", "SCIM decides whether \"ada\" is in \"field\""),
+    ] {
+        let error = network.run_admin(command).await.unwrap_err();
+        assert!(error.contains(expected), "{command}: {error}");
+    }
+    assert!(network.apply_topology(&TOPOLOGY.replace("york-0", "bo")).await.unwrap_err().contains("a technician"));
+    assert_eq!((scim.get_groups("ada").await, network.get_state("bo").await), (json!(["field"]), "revoked".into()));
+
+    // SCIM has no group `ops` yet. Once it has, a command can only follow its members.
+    network.add_node("ada --group field").await;
+    network.run_admin("set-groups ada field ops").await.unwrap();
+    scim.create_group("ops", &[]).await;
+    network.run_admin("set-groups ada field").await.unwrap();
+    assert!(network.run_admin("set-groups ada field ops").await.unwrap_err().contains("SCIM decides"));
+    network.run_admin("invite --csv @staff.csv").await.unwrap();
+    assert_eq!([scim.get_groups("ada").await, scim.get_groups("cy").await], [json!(["field"]), json!(["ops"])]);
+}
+
+#[tokio::test]
+async fn token_from_before_the_takeover_keeps_the_groups() {
+    let scim = Scim::start(None).await;
+    let network = &scim.api.network;
+    network.add_node("ada --group field").await;
+    let token = network.run_admin("invite ada --group ops --device phone").await.unwrap();
+    scim.create_user("ada").await;
+    network.enroll(token.trim(), "phone").await.unwrap();
+    assert_eq!(scim.get_groups("ada").await, json!(["field"]));
+}

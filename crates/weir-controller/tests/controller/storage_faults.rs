@@ -1,7 +1,8 @@
 //! Commands whose files cannot be written.
 
-use std::{fs, time::Duration};
+use std::{fs, task::Poll, time::Duration};
 
+use weir_controller::Controller;
 use weir_directory::Authority;
 
 use crate::support::*;
@@ -41,6 +42,39 @@ async fn init_that_failed_to_commit_can_be_repeated() {
 
     execute_sqlite(&path, "DROP TRIGGER fail").await;
     network.run_admin_as(&context, "init --address localhost:443").await.unwrap();
+}
+
+#[tokio::test]
+async fn init_that_was_killed_before_or_after_its_commit_can_be_repeated() {
+    let network = Network::start().await;
+    let command = "init --address localhost:443";
+    for is_committed in [false, true] {
+        let mut context = network.create_admin_context();
+        (context.state_directory, context.admin.credential) =
+            (network.get_state_directory(&format!("new-{is_committed}")), None);
+        let get_path = |name| context.state_directory.path().join(name);
+        // Like a kill, dropping the future runs none of the command's error handling.
+        let mut init = Box::pin(network.run_admin_as(&context, command));
+        let is_finished = std::future::poll_fn(|task| match init.as_mut().poll(task) {
+            Poll::Pending if is_committed || !get_path("admin-credential").exists() => Poll::Pending,
+            result => Poll::Ready(result.is_ready()),
+        });
+        assert_eq!(is_finished.await, is_committed);
+        drop(init);
+        if is_committed {
+            fs::rename(get_path("network-key"), get_path("network-key.new")).unwrap();
+            let error = network.run_admin_as(&context, "init --address other:443").await.unwrap_err();
+            assert!(error.contains("repeat it with --address localhost:443"), "{error}");
+        }
+        network.run_admin_as(&context, command).await.unwrap();
+        let controller = Controller::open(context.controller.clone(), context.state_directory.clone()).await.unwrap();
+        assert!(controller.load_directory().await.unwrap().version() > 0);
+        controller.close().await;
+
+        // The loss of everything but the key needs `recover`.
+        ["admin-credential", "controller.db"].into_iter().for_each(|name| fs::remove_file(get_path(name)).unwrap());
+        assert!(network.run_admin_as(&context, command).await.unwrap_err().contains("already"));
+    }
 }
 
 #[tokio::test]

@@ -4,6 +4,7 @@ mod admission;
 mod health;
 mod mesh;
 mod records;
+mod service_views;
 mod statuses;
 mod store;
 mod support;

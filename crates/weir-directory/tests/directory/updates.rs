@@ -71,13 +71,12 @@ static LARGE_DIRECTORY: LazyLock<Directory> = LazyLock::new(|| {
 
 fn assert_delta_applies(held: &Directory, newest: &Directory) {
     for scope in [Scope::Full, Scope::Public] {
-        let held = apply_update(None, scope, held.create_update(0, scope)).unwrap();
-        let delta = decode(&encode(&newest.create_update(held.version(), scope))).unwrap();
-        let mut expected = newest.contents().clone();
-        if scope == Scope::Public {
-            expected.identities = Table::default();
-        }
-        assert_eq!(apply_update(Some(&held), scope, delta).unwrap().contents(), &expected);
+        let held = apply_update(None, scope, create_update(held, 0, scope)).unwrap();
+        let delta = decode(&encode(&create_update(newest, held.version(), scope))).unwrap();
+        let view = newest.create_client_view(&[FIELD, OPS]).unwrap();
+        assert_eq!(view.contents().identities, Table::default());
+        let expected = if scope == Scope::Public { &view } else { newest };
+        assert_eq!(apply_update(Some(&held), scope, delta).unwrap().contents(), expected.contents());
     }
 }
 
@@ -185,6 +184,21 @@ fn refuses_old_versions_gaps_and_missing_tables() {
 
     let fork = sign_contents(&create_authority(), create_contents(), 9).create_update(0, Scope::Full);
     assert_eq!(apply_update(Some(&directories[1]), Scope::Full, fork).unwrap_err(), DirectoryError::DroppedRevocation);
+}
+
+#[test]
+fn verified_directory_replaces_only_an_older_one_whose_keys_and_revocations_it_has() {
+    let (base, mut rotated) = (create_base(), create_authority());
+    rotated.rotate_key(create_key(2));
+    let sign_version = |authority: &Authority, version| sign_contents(authority, create_contents(), version);
+    let (current, fork) = (sign_version(&rotated, 2), sign_contents(&rotated, Contents::default(), 3));
+    assert_eq!(current.check_successor_of(&base), Ok(()));
+    assert_eq!(current.check_successor_of(&current), Err(DirectoryError::NotNewer { offered: 2, current: 2 }));
+    assert_eq!(
+        sign_version(&create_authority(), 3).check_successor_of(&current),
+        Err(DirectoryError::InvalidSignature)
+    );
+    assert_eq!(fork.check_successor_of(&current), Err(DirectoryError::DroppedRevocation));
 }
 
 #[test]

@@ -14,7 +14,7 @@ use prometheus_client::{
 use tokio::{sync::Notify, time::sleep};
 use weir_directory::{AdmissionError, Role, ServiceHealth, SessionSummary, StateDirectory};
 use weir_proto::{
-    connector::{ConnectorConfig, ConnectorShared},
+    connector::{ConnectorConfig, ConnectorShared, WaitingOpenCounts},
     endpoint::ReportKind,
     wire::CloseReason,
 };
@@ -168,6 +168,9 @@ impl Connector {
             node.is_synchronized() && self.control_plane.is_member(!node.get_attached_relays().is_empty());
         metrics.add_gauge("synchronized", "1 while the directory is known to be current", is_synchronized);
         metrics.add_gauge("accepting_streams", "0 while draining or unable to log", node.is_accepting_streams());
+        let WaitingOpenCounts { throttle, worker } = node.count_waiting_opens();
+        let counts = [("throttle", throttle), ("worker", worker)];
+        metrics.add_gauges("waiting_opens", "New streams that wait for admission, by their limit", "limit", &counts);
         let parking = node.get_parking_statistics();
         metrics.add_gauge("parked_sessions", "Sessions whose outage has outlasted a failover", parking.session_count);
         metrics.add_gauge("parked_streams", "Streams of parked sessions", parking.stream_count);

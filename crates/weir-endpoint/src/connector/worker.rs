@@ -10,7 +10,7 @@ use std::{
 };
 
 use tokio::sync::watch;
-use weir_directory::{Directory, DirectoryError, Identity, Update};
+use weir_directory::{Directory, DirectoryError, Identity};
 use weir_proto::{
     Instant, Node,
     connector::{Connector, ConnectorSession, SessionHandle},
@@ -54,8 +54,11 @@ impl ConnectorWorker {
         Self { node, driver, context, targets, identity, bulk_sessions: VecDeque::new(), thread_index: 0 }
     }
 
-    pub fn adopt_update(&mut self, update: Option<Update>) -> Result<Option<Arc<Directory>>, DirectoryError> {
-        match update.map(|update| self.node.apply_update(self.context.clock.now(), update)) {
+    pub fn adopt_update(
+        &mut self,
+        directory: Option<Arc<Directory>>,
+    ) -> Result<Option<Arc<Directory>>, DirectoryError> {
+        match directory.map(|directory| self.node.adopt_directory(self.context.clock.now(), directory)) {
             None | Some(Ok(()) | Err(DirectoryError::NotNewer { .. })) => self.node.shared().mark_synchronized(),
             Some(Err(error)) => return Err(error),
         }

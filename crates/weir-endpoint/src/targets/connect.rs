@@ -163,7 +163,7 @@ async fn race_addresses(addresses: Vec<SocketAddr>, purpose: Purpose<'_>) -> Res
 }
 
 async fn connect_to_address(address: SocketAddr, purpose: Purpose<'_>) -> Result<ServiceSocket, ConnectError> {
-    let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+    let socket = create_nonblocking_socket(address)?;
     let holder_count = if let Purpose::Stream(stream_count, _) = purpose { stream_count } else { usize::MAX };
     if local_socket::is_descriptor_reserved(SockRef::from(&socket), holder_count) {
         return Err(ConnectError::Shortage(io::Error::other("the last descriptors are kept for links")));
@@ -182,9 +182,15 @@ async fn connect_to_address(address: SocketAddr, purpose: Purpose<'_>) -> Result
     })
 }
 
+fn create_nonblocking_socket(address: SocketAddr) -> io::Result<Socket> {
+    #[cfg(target_os = "linux")]
+    return Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None);
+    #[cfg(not(target_os = "linux"))]
+    Socket::new(Domain::for_address(address), Type::STREAM, None).and_then(|it| it.set_nonblocking(true).map(|()| it))
+}
+
 /// Tokio's `connect` would take a reset that closely follows the handshake for a failed connect, and close the socket.
 async fn complete_handshake(socket: Socket, address: SocketAddr, purpose: Purpose<'_>) -> io::Result<ServiceSocket> {
-    socket.set_nonblocking(true)?;
     match socket.connect(&address.into()) {
         Err(error) if !local_socket::is_connect_pending(&error) => return Err(error),
         _ => {}

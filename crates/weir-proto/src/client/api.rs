@@ -10,10 +10,9 @@ use weir_directory::{
 use super::{Client, network::MAX_DIAL_TIME, pings::PingResult, refusals::is_outdated, requests::Route};
 use crate::{
     Instant,
-    diagnosis::HopSample,
     endpoint::{CircuitKey, Session, SessionKey, StreamKey},
     handshake::{CONNECTOR_HOP_INDEX, StaticKey},
-    wire::{CloseReason, HOP_COUNT, Lease, Message, Reason},
+    wire::{CloseReason, HOP_COUNT, HopSample, Lease, Message, Reason},
 };
 
 /// Replies beyond this many between two calls of the monitor were not asked for.
@@ -87,7 +86,7 @@ impl Client {
 
     /// Adopts a directory that reached this client another way, if it is newer.
     pub fn set_directory(&mut self, directory: Arc<Directory>) {
-        if directory.version() > self.network.directory.version() {
+        if directory.is_newer_than(&self.network.directory) {
             self.network.directory = directory;
             self.network.request_tick();
         }
@@ -99,8 +98,14 @@ impl Client {
     }
 
     /// Returns `Ok` once the directory is at least as recent as `started_at`, and `None` while the lookup continues.
-    pub fn check_lookup(&self, now: Instant, started_at: Instant) -> Option<Result<(), Reason>> {
-        self.network.check_lookup(now, started_at)
+    /// If `destination` leads to no service of this client's groups, the directory then has any other that it leads to.
+    pub fn check_lookup(
+        &mut self,
+        now: Instant,
+        started_at: Instant,
+        destination: Option<&weir_directory::Destination>,
+    ) -> Option<Result<(), Reason>> {
+        self.network.check_lookup(now, started_at, destination)
     }
 
     /// The driver measures these when it starts and when the client has been offline.

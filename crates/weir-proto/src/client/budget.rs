@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use rand::{Rng, RngExt};
 
-use crate::{Instant, time::Timer, wire::CpuLoad};
+use crate::{Instant, time::Timer, timeouts::HOP_TIMEOUT, wire::CpuLoad};
 
 const CAPACITY: f64 = 12.0;
 const REFILL_INTERVAL: Duration = Duration::from_secs(1);
@@ -16,8 +16,6 @@ const REFILL_INTERVAL: Duration = Duration::from_secs(1);
 const IDLE_REFILL_FACTOR: u32 = 12;
 /// Shorter delays are normal, and a lost packet can cause one.
 pub(super) const MIN_DELAY: Duration = Duration::from_millis(400);
-/// Relays refuse what would wait longer.
-const MAX_DELAY: Duration = Duration::from_secs(3);
 /// What an overloaded node is assumed to add. A failed link is still replaced before its heartbeat times out.
 const MARK_DELAY: Duration = Duration::from_millis(700);
 /// Each build that times out doubles the next ones' timeouts, up to this many times. An overloaded relay would otherwise
@@ -83,8 +81,8 @@ impl AttemptBudget {
     /// A dial or a hop has taken `delay` longer than its round trips, or was refused for that long.
     pub fn record_delay(&mut self, now: Instant, delay: Duration, rng: &mut impl Rng) {
         if delay >= MIN_DELAY {
-            self.delay = delay.min(MAX_DELAY).max(self.get_delay(now));
-            self.congestion.extend_to(now + delay.min(MAX_DELAY).mul_f64(rng.random_range(2.0..4.0)));
+            self.delay = delay.min(HOP_TIMEOUT).max(self.get_delay(now));
+            self.congestion.extend_to(now + delay.min(HOP_TIMEOUT).mul_f64(rng.random_range(2.0..4.0)));
         }
     }
 
@@ -146,7 +144,7 @@ mod tests {
         for seed in 0..20 {
             assert!((570..660).contains(&count_attempts(seed, Priority::Urgent, Duration::ZERO)));
             assert!((50..75).contains(&count_attempts(seed, Priority::Idle, Duration::ZERO)));
-            assert!((140..190).contains(&count_attempts(seed, Priority::Urgent, MAX_DELAY)));
+            assert!((140..190).contains(&count_attempts(seed, Priority::Urgent, HOP_TIMEOUT)));
         }
     }
 
@@ -181,7 +179,7 @@ mod tests {
         assert_eq!(budget.get_delay(now), Duration::ZERO);
         budget.record_delay(now, Duration::from_secs(3600), &mut rng);
         budget.record_delay(now, MIN_DELAY, &mut rng);
-        assert_eq!(budget.get_delay(now + MAX_DELAY), MAX_DELAY);
-        assert_eq!(budget.get_delay(now + 4 * MAX_DELAY), Duration::ZERO);
+        assert_eq!(budget.get_delay(now + HOP_TIMEOUT), HOP_TIMEOUT);
+        assert_eq!(budget.get_delay(now + 4 * HOP_TIMEOUT), Duration::ZERO);
     }
 }

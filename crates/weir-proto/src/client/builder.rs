@@ -25,14 +25,13 @@ use crate::{
     },
     handshake::{CONNECTOR_HOP_INDEX, Initiator},
     link::LinkId,
+    timeouts::HOP_TIMEOUT,
     wire::{Acceptance, HOP_COUNT, Introduction, Message, Reason, Teardown, Violation, decode_prefix},
 };
 
 /// Bounds the handshakes that one client has in flight. Standby circuits may use half.
 const MAX_CONCURRENT_BUILDS: usize = 128;
 pub(super) const STATUS_MAX_AGE: Duration = Duration::from_secs(30);
-/// For one hop, beyond a few round trips of the first link. It covers a relay's own dial timeout.
-const HOP_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(super) struct CircuitState {
     pub session: SessionKey,
@@ -311,7 +310,10 @@ impl Client {
         // A degraded entry inflates its link's RTT, and a slow relay may delay each hop by less than the margin.
         let hop_time = 2 * self.network.estimate_access_rtt(state.link) + path_time.unwrap_or_default();
         let build_time = hop_time * (self.engine.circuits[key].layers.len() as u32 + 1) + MIN_DELAY;
-        if now - state.started_at > build_time && self.is_session_degraded(now, state.session) {
+        let excess_delay = self.network.links.get(state.link).and_then(|link| link.get_excess_delay(now));
+        let has_slow_entry = excess_delay >= Some(self.network.get_access_delay() + MIN_DELAY)
+            && self.engine.sessions[state.session].outage().is_some();
+        if now - state.started_at > build_time && (has_slow_entry || self.is_session_degraded(now, state.session)) {
             return true;
         }
         let (Some(path_time), Some(link)) = (path_time, self.network.links.get(state.link)) else { return false };

@@ -20,6 +20,7 @@ use crate::{
     handshake::CONNECTOR_HOP_INDEX,
     link::{Link, LinkHealth, LinkId},
     time::{Backoff, to_u32},
+    timeouts::SHED_TIME,
     wire::{CloseReason, Notice, Reason, Teardown, Violation},
 };
 
@@ -30,8 +31,6 @@ const FULL_RELAY_ATTEMPT_COUNT: u32 = 16;
 const SUBFLOW_TIMEOUT: Duration = Duration::from_secs(10);
 /// While a saturated path delivers cells, the circuit of a lost subflow is kept up to this much longer after its report.
 const MAX_SATURATED_DELAY: Duration = Duration::from_secs(30);
-/// How long a circuit is avoided that a relay has asked to leave.
-const SHED_TIME: Duration = Duration::from_secs(30);
 
 /// Adds the time that a teardown has spent crossing `link`, through any queue on it, to the silence that it reports.
 pub(super) fn add_transit_time(link: &Link<CircuitKey>, teardown: Teardown) -> Teardown {
@@ -208,7 +207,10 @@ impl Client {
                 && (self.network.is_link_silent(link) || now >= self.get_urgent_time(now, key));
             // A link whose RTT exceeds the heartbeat's timeout is silent in every round trip.
             let is_reply_due = self.network.links.get(link).is_none_or(|it| it.get_ping_age(now) > it.rtt() * 3 / 2);
-            if (is_failing && is_reply_due && self.network.is_online())
+            if (is_failing
+                && is_reply_due
+                && self.network.is_online()
+                && self.network.get_overload_start(now).is_none())
                 || self.is_draining(build)
                 || self.network.has_faster_entry(now, link)
             {
@@ -226,6 +228,7 @@ impl Client {
             let started_at = if is_responsive { since.max(self.network.get_last_silence()) } else { now };
             let timeout = SUBFLOW_TIMEOUT + 2 * subflow.rtt();
             let report_at = if subflow.is_reported() { Instant::NEVER } else { started_at + timeout };
+            let delivered_at = if self.network.get_overload_start(now).is_none() { delivered_at } else { now };
             let destroy_at = started_at.max(delivered_at.min(since + MAX_SATURATED_DELAY)) + timeout;
             if now >= destroy_at {
                 self.handle_circuit_lost(now, circuit, &Teardown::new(Reason::Timeout));

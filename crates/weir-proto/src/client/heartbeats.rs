@@ -9,18 +9,17 @@ use super::{
 use crate::{
     Instant,
     endpoint::{MAX_SUBFLOW_COUNT, SessionKey},
+    link::MAX_DETECTION_TIME,
     wire::Lease,
 };
 
-/// A quiet session's link is found silent within this time, which leaves none for a dial and a build. The relay's own
-/// heartbeat takes 0.5 s longer.
-const QUIET_DETECTION_TIME: Duration = Duration::from_millis(4200);
 /// A session is quiet after this long without use. By then an idle heartbeat has checked the links of its standbys.
 const QUIET_DELAY: Duration = Duration::from_secs(28);
 
 impl Client {
     /// A link is watched while it carries the preferred subflow of a session with streams, or during an outage.
     pub(super) fn update_heartbeats(&mut self, now: Instant) {
+        self.prepare_bulk_connections();
         let mut intervals: BTreeMap<_, _> = self.network.links.iter().map(|(id, _)| (id, IDLE_HEARTBEAT)).collect();
         for (key, session) in self.engine.sessions.iter().filter(|(_, session)| !session.streams.is_empty()) {
             self.sessions[key].is_quiet = self.is_session_quiet(now, key);
@@ -33,12 +32,20 @@ impl Client {
             for id in links.chain(state.watch.subscribed_links.first().copied()) {
                 let interval = match self.network.links.get(id).filter(|_| state.is_quiet) {
                     None => ACTIVE_HEARTBEAT,
-                    Some(link) => link.find_heartbeat_interval(QUIET_DETECTION_TIME).max(ACTIVE_HEARTBEAT),
+                    Some(link) => link.find_heartbeat_interval(MAX_DETECTION_TIME).max(ACTIVE_HEARTBEAT),
                 };
                 intervals.entry(id).and_modify(|lowest| *lowest = interval.min(*lowest));
             }
         }
         intervals.into_iter().for_each(|(id, interval)| self.network.set_heartbeat(now, id, interval));
+    }
+
+    /// Only idle sessions count: a handshake would delay data that is on its way, and a transfer dials for itself.
+    fn prepare_bulk_connections(&mut self) {
+        let sessions = self.engine.sessions.values().filter(|it| !it.has_undelivered_data());
+        for subflow in sessions.filter_map(|it| it.preferred()) {
+            self.network.links.prepare_bulk_connection(self.circuits[subflow.circuit].link);
+        }
     }
 
     /// Whether the session is unused, and would resume on a subflow that it has after any relay or region failed.

@@ -335,6 +335,7 @@ impl Node for Client {
         self.detect_suspension(now);
         // A deadline may have been canceled since the last call, or have been set in the past.
         self.network.jitter.record_lateness(now, now - self.due_at.max(self.get_timer_deadline()));
+        self.network.links.update_shared_delay(now);
         self.network.links.handle_timeout(now);
         self.process_link_events(now);
         self.engine.handle_timeout(now);

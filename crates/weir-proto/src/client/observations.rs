@@ -5,7 +5,10 @@ use std::{collections::BTreeMap, time::Duration};
 use rand::seq::IteratorRandom;
 use weir_directory::{AdmissionError, Name, RelayStatus, StatusBody, StatusTable};
 
-use super::network::{Network, SiteTarget};
+use super::{
+    budget::MIN_DELAY,
+    network::{Network, SiteTarget},
+};
 use crate::{
     Instant,
     endpoint::{
@@ -76,6 +79,12 @@ impl RelayReports {
     fn find_shortage(&self, now: Instant, network: &Network, oldest_time: Instant) -> Option<Instant> {
         let (links, relays): (Vec<_>, Vec<_>) = select_heard_links(now, network).unzip();
         let has_spare_relay = network.directory.enrolled_relays().nth(PATH_RELAY_COUNT).is_some();
+        // The dials that would refute a report have about a second, which is too short for a client that is itself late.
+        let is_delayed =
+            |&id: &LinkId| network.links.get(id).and_then(|it| it.get_excess_delay(now)) >= Some(MIN_DELAY);
+        if has_spare_relay && (network.jitter.has_long_stall(now) || links.iter().all(is_delayed)) {
+            return None;
+        }
         let shortages = links.iter().filter_map(|id| self.answers.get(id)).map(|report| {
             let shortage = report.shortage.as_ref().filter(|_| report.received_at >= oldest_time);
             shortage.filter(|shortage| !has_spare_relay || !self.is_refuted(shortage))
@@ -190,10 +199,12 @@ impl ConnectorWatch {
         if now < self.poll_at {
             return self.poll_at;
         }
+        // The connector's loss would end the subflows.
+        let is_queued = !session.subflows.is_empty() && network.get_overload_start(now).is_some();
         // A build that fails asks for statuses itself, and on a slow link further answers would delay one that does not.
         let is_connector_in_doubt = self.is_connector_absent()
             || (outage.cause.reason == Reason::ConnectorLinkLost && !session.is_parked())
-            || (!has_build && (session.is_parked() || session.is_closed()));
+            || (!has_build && !is_queued && (session.is_parked() || session.is_closed()));
         let links = match self.is_connector_absent() && !unsubscribed.is_empty() {
             true => unsubscribed,
             false => Vec::from_iter(is_connector_in_doubt.then(|| network.select_any_entry(now)).flatten()),

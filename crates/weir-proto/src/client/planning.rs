@@ -89,7 +89,10 @@ impl Client {
         let has_token = now >= self.network.attempts.get_ready_time(now, Priority::Urgent);
         // Two builds of a new session could reach different connectors.
         let is_first_pending = state.token.is_none() && !state.builds.is_empty();
+        // A further circuit would wait in the same queue.
+        let has_circuit = !state.builds.is_empty() || session.subflows.iter().any(|it| !self.is_draining(it.circuit));
         if !state.retries.backoff.is_due(now)
+            || (has_circuit && self.network.get_overload_start(now).is_some())
             || !self.can_start_build(true)
             || is_first_pending
             || self.engine.is_rebuild_deferred(now, key)

@@ -6,8 +6,8 @@ use rand::RngExt;
 use weir_directory::{Name, path::Path};
 
 use super::{
-    Client, Route, moves::MovePolicy, network::SiteTarget, observations::ConnectorWatch, prebuilds::MIN_PREBUILD_RTT,
-    requests::OpenBackoff, retries::BuildRetries, reviews::ReviewSchedule,
+    Client, Route, TIMEOUT_CHECK_INTERVAL, moves::MovePolicy, network::SiteTarget, observations::ConnectorWatch,
+    prebuilds::MIN_PREBUILD_RTT, requests::OpenBackoff, retries::BuildRetries, reviews::ReviewSchedule,
 };
 use crate::{
     Instant,
@@ -189,7 +189,10 @@ impl Client {
         let steps: [fn(&mut Self, Instant, SessionKey) -> Instant; _] = [
             Self::review_lease,
             Self::review_opens,
-            Self::shed_opens,
+            |Self { sessions, engine, requests, .. }: &mut Self, now, key| match sessions[key].token {
+                None => sessions[key].open_backoff.shed_opens(now, engine, requests, key),
+                Some(_) => Instant::NEVER,
+            },
             |client: &mut Self, now, key| client.endorsements.review_session(now, &mut client.engine, key),
             Self::check_circuits,
             Self::select_preferred,
@@ -213,6 +216,8 @@ impl Client {
         // A session that is not working keeps trying only while something waits for it.
         let is_reusable = !session.subflows.is_empty() && state.is_accepting;
         let idle_at = state.last_used_at + if is_reusable { self.config.idle_circuit_timeout } else { RESUME_TIMEOUT };
+        // The wait ends when the suspect subflow answers or is removed. The lease bounds an outage that follows.
+        let idle_at = if now > idle_at && session.is_end_in_transit() { now + TIMEOUT_CHECK_INTERVAL } else { idle_at };
         let has_failed = session.outage().is_some() || state.retries.backoff.failure_count() > 0;
         if now > idle_at || (state.is_prebuilt && has_failed) || (session.is_closed() && !is_awaited) {
             self.remove_session(now, key, Reason::Timeout);

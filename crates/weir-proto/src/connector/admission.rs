@@ -23,7 +23,9 @@ use crate::{Instant, wire::CpuLoad};
 
 /// A stream takes about 100 µs of its worker, so a keystroke waits for less than 1 ms of them.
 const OPENS_PER_ROUND: usize = 8;
-const REFUSALS_PER_ROUND: usize = 32;
+/// While opens are refused anyway, a round that follows a long one takes fewer, down to this many.
+const MIN_OPENS_PER_ROUND: usize = 3;
+const REFUSALS_PER_OPEN: usize = 4;
 /// Refusals start when an open has waited this long and opens of the same rank still arrive. One burst only waits.
 const MAX_FIRST_WAIT: Duration = Duration::from_millis(1500);
 /// The wait from then on, until no open has been refused for `MAX_FIRST_WAIT`. It leaves time to try replicas, and no
@@ -57,6 +59,23 @@ struct WorkerQueue {
     opens: OpenQueue,
     /// In the current round.
     admitted_count: usize,
+    /// How many fewer than `OPENS_PER_ROUND` the current round admits.
+    withheld_count: usize,
+    round_started_at: Instant,
+}
+
+impl WorkerQueue {
+    fn start_round(&mut self, now: Instant, is_refusing: bool) {
+        let milliseconds = 1e3 * (now - std::mem::replace(&mut self.round_started_at, now)).as_secs_f64();
+        // A round that is long for another reason still admits an open for each millisecond.
+        let count = (OPENS_PER_ROUND as f64 / milliseconds).max(milliseconds) as usize;
+        let count = if is_refusing { count.clamp(MIN_OPENS_PER_ROUND, OPENS_PER_ROUND) } else { OPENS_PER_ROUND };
+        (self.admitted_count, self.withheld_count) = (0, OPENS_PER_ROUND - count);
+    }
+
+    fn get_quota(&self) -> usize {
+        OPENS_PER_ROUND - self.withheld_count
+    }
 }
 
 pub(super) struct OpenRequest<'a> {
@@ -72,6 +91,15 @@ struct WaitingOpen<T> {
     rank: u32,
     worker_index: u8,
     opened_at: Instant,
+}
+
+/// How many new streams wait for each limit.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct WaitingOpenCounts {
+    /// The rate that congested paths allow.
+    pub throttle: usize,
+    /// A turn in their worker's round.
+    pub worker: usize,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -119,13 +147,18 @@ impl<T> Admission<T> {
         let OpenRequest { ticket, identity, worker_index, load } = request;
         self.add_worker(worker_index);
         let is_late = self.get_longest_wait(now) >= MAX_FIRST_WAIT;
-        let (is_throttled, worker) = (self.throttle.record_open(load), &mut self.workers[usize::from(worker_index)]);
-        if !is_throttled && worker.admitted_count < OPENS_PER_ROUND && worker.opens.is_empty() {
+        let (is_throttled, worker) =
+            (self.throttle.record_open(now, load), &mut self.workers[usize::from(worker_index)]);
+        if !is_throttled && worker.admitted_count < worker.get_quota() && worker.opens.is_empty() {
             worker.admitted_count += 1;
             return Some(value);
         }
         let rank = self.usages.record_open(now, identity);
-        let queue = if is_throttled { &mut self.throttled } else { &mut worker.opens };
+        // When a surge begins, only its further opens tell an identity's first one from a light user's.
+        if let Some(previous_ticket) = self.usages.replace_ticket(identity, ticket) {
+            self.raise_rank(previous_ticket, rank.saturating_sub(1));
+        }
+        let queue = if is_throttled { &mut self.throttled } else { &mut self.workers[usize::from(worker_index)].opens };
         if is_late && queue.first().is_some_and(|&(first_rank, _)| rank >= first_rank) {
             self.refusing_until = now + MAX_FIRST_WAIT;
         }
@@ -133,6 +166,16 @@ impl<T> Admission<T> {
         let identity = identity.clone();
         self.waiting.insert(ticket, WaitingOpen { value, identity, rank, worker_index, opened_at: now });
         None
+    }
+
+    fn raise_rank(&mut self, ticket: u64, rank: u32) {
+        let Some(open) = self.waiting.get_mut(&ticket).filter(|open| open.rank < rank) else { return };
+        let previous_key = (std::mem::replace(&mut open.rank, rank), Reverse(ticket));
+        for queue in [&mut self.throttled, &mut self.workers[usize::from(open.worker_index)].opens] {
+            if queue.remove(&previous_key) {
+                queue.insert((rank, Reverse(ticket)));
+            }
+        }
     }
 
     /// Returns the decisions of one round of the worker at `worker_index`. While there are any, it needs another round.
@@ -148,14 +191,15 @@ impl<T> Admission<T> {
             queue.insert(key);
         }
         let worker = &mut self.workers[index];
-        worker.admitted_count = 0;
-        while worker.admitted_count < OPENS_PER_ROUND
+        worker.start_round(now, now < self.refusing_until);
+        while worker.admitted_count < worker.get_quota()
             && let Some((_, Reverse(ticket))) = worker.opens.pop_first()
         {
             worker.admitted_count += 1;
             decisions.extend(self.waiting.remove(&ticket).map(|open| Decision::Connect(ticket, open.value)));
         }
-        decisions.extend(std::iter::from_fn(|| self.refuse_oldest(now)).take(REFUSALS_PER_ROUND));
+        let max_refusal_count = REFUSALS_PER_OPEN * worker.get_quota();
+        decisions.extend(std::iter::from_fn(|| self.refuse_oldest(now)).take(max_refusal_count));
         decisions
     }
 
@@ -180,9 +224,13 @@ impl<T> Admission<T> {
         Some(open)
     }
 
-    /// A stream that had connected has ended.
-    pub fn record_close(&mut self) {
-        self.throttle.record_close();
+    /// Returns when a throttled open may go on, for which some worker must then call [`Self::start_round`].
+    pub fn next_deadline(&self) -> Instant {
+        if self.throttled.is_empty() { Instant::NEVER } else { self.throttle.get_token_time() }
+    }
+
+    pub fn count_waiting_opens(&self) -> WaitingOpenCounts {
+        WaitingOpenCounts { throttle: self.throttled.len(), worker: self.waiting.len() - self.throttled.len() }
     }
 
     pub fn run_tick(&mut self, now: Instant) {

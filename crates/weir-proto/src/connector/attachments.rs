@@ -21,8 +21,8 @@ use crate::{
     },
     gossip::{MAX_GOSSIP_SIZE, STATUS_REFRESH_INTERVAL},
     link::{Dial, Link, LinkId, LinkOptions, SERVER_HEARTBEAT, credit::CreditPolicy},
-    time::Backoff,
-    wire::{CloseReason, Gossip, PATH_RELAY_COUNT, Reason},
+    time::{Backoff, to_u32},
+    wire::{CloseReason, Gossip, PATH_RELAY_COUNT, Reason, RelayShortage},
 };
 
 /// A relay that has not answered by then is passed over, although its dial goes on.
@@ -62,6 +62,8 @@ struct RelayState {
     random_cost: Duration,
     /// The sequence number of the status that this relay was last sent.
     sent_sequence: u64,
+    /// How many relays the last `relay_shortage` for this relay listed.
+    sent_relay_count: Option<usize>,
     /// The version that this relay has announced, if that is older than the connector's and no update has been sent.
     outdated_version: Option<u64>,
 }
@@ -144,6 +146,13 @@ impl Attachments {
     pub fn announce_takeover(&mut self) {
         let links = self.relays.values_mut().flat_map(|relay| relay.links.iter_mut().flatten());
         links.for_each(|link| link.must_announce_takeover = true);
+    }
+
+    /// Every gossip has this. A relay reports no shortage while a connector has links to more relays than it finds working.
+    fn create_shortage(&self) -> Option<RelayShortage> {
+        let linked = self.relays.iter().filter(|(_, relay)| relay.has_usable_link()).map(|(name, _)| name);
+        let is_short = linked.clone().nth(PATH_RELAY_COUNT - 1).is_none();
+        is_short.then(|| RelayShortage { working_relays: linked.cloned().collect(), age_ms: 0 })
     }
 
     /// Returns what the relays have said that concerns every session.
@@ -239,6 +248,7 @@ impl Attachments {
                 is_draining: false,
                 random_cost: Duration::from_micros(rng.random_range(0..1000)),
                 sent_sequence: 0,
+                sent_relay_count: None,
                 outdated_version: None,
             });
             let first_link = relay.links.iter().flatten().next();
@@ -275,6 +285,7 @@ impl Connector {
         if now >= attachments.check_at && attachments.plan_links(now, &shared, &mut self.rng) {
             shared.wake_workers();
         }
+        let shortage = attachments.create_shortage();
         for (name, relay) in &mut attachments.relays {
             for (relay_worker_index, slot) in relay.links.iter_mut().enumerate() {
                 let Some(link) = slot.as_mut().filter(|link| link.worker_index == self.worker_index) else { continue };
@@ -286,18 +297,21 @@ impl Connector {
                     Some(id) => link.has_circuits = self.links.get(id).is_some_and(|it| it.circuit_count() > 0),
                     None => *slot = None,
                 }
-                slot.iter_mut().filter(|link| link.must_announce_takeover).for_each(|link| self.send_takeover(link));
+                if let Some(link) = slot.as_mut().filter(|link| link.must_announce_takeover) {
+                    self.send_takeover(link, shortage.clone());
+                }
             }
         }
         self.publish_status(now, attachments);
     }
 
-    fn send_takeover(&mut self, state: &mut LinkState) {
+    fn send_takeover(&mut self, state: &mut LinkState, relay_shortage: Option<RelayShortage>) {
         let is_ready =
             |&id: &LinkId| self.links.get(id).is_some_and(|link| link.is_welcomed() && !link.is_sending_gossip());
         if let Some(id) = state.id.filter(is_ready) {
             let directory_version = self.shared.get_directory_version();
-            self.links.send_gossip(id, &Gossip { directory_version, has_taken_over: true, ..Gossip::default() });
+            let gossip = Gossip { directory_version, has_taken_over: true, relay_shortage, ..Gossip::default() };
+            self.links.send_gossip(id, &gossip);
             state.must_announce_takeover = false;
         }
     }
@@ -431,18 +445,31 @@ impl Connector {
         let Some((published_at, signed)) = &attachments.published else { return };
         let directory = shared.get_directory();
         let directory_version = directory.as_ref().map_or(0, |directory| directory.version());
-        let is_due =
-            |relay: &&mut RelayState| relay.sent_sequence != signed.status.sequence || relay.outdated_version.is_some();
+        let shortage = attachments.create_shortage();
+        let relay_count = shortage.as_ref().map(|it| it.working_relays.len());
+        let is_due = |relay: &&mut RelayState| {
+            (relay.sent_sequence, relay.sent_relay_count) != (signed.status.sequence, relay_count)
+                || relay.outdated_version.is_some()
+        };
         for relay in attachments.relays.values_mut().filter(is_due) {
             if let Some(LinkState { worker_index, id: Some(id), .. }) = relay.links[0]
                 && worker_index == self.worker_index
                 && self.links.get(id).is_some_and(|link| link.is_welcomed() && !link.is_sending_gossip())
             {
-                let statuses = vec![(signed.clone(), (now - *published_at).as_millis() as u32)];
+                let is_new = relay.sent_sequence != signed.status.sequence || relay.outdated_version.is_some();
+                let statuses =
+                    Vec::from_iter(is_new.then(|| (signed.clone(), to_u32((now - *published_at).as_millis()))));
                 let update = directory.as_ref().zip(relay.outdated_version.take());
                 let update = update.map(|(directory, version)| directory.create_update(version, Scope::Full));
-                self.links.send_gossip(id, &Gossip { directory_version, update, statuses, ..Gossip::default() });
-                relay.sent_sequence = signed.status.sequence;
+                let gossip = Gossip {
+                    directory_version,
+                    update,
+                    statuses,
+                    relay_shortage: shortage.clone(),
+                    ..Gossip::default()
+                };
+                self.links.send_gossip(id, &gossip);
+                (relay.sent_sequence, relay.sent_relay_count) = (signed.status.sequence, relay_count);
             }
         }
     }

@@ -21,6 +21,7 @@ use crate::{
     handshake_queue::{HandshakeRequest, HandshakeTurn},
     link::LinkId,
     time::to_u32,
+    timeouts::CLIENT_LINK_TIMEOUT,
     wire::{
         Acceptance, Capabilities, CircuitId, CloseReason, Introduction, Reason, Teardown, Violation, decode_prefix,
     },
@@ -28,9 +29,6 @@ use crate::{
 
 /// Beyond this many circuits that have not joined, the oldest is destroyed. A client needs one round trip.
 const MAX_UNJOINED_COUNT: usize = 16_384;
-
-/// Relays keep the circuits of a silent client for as long, by default.
-const UNJOINED_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// By the time of the handshake, the session's number and the circuit's key in it.
 pub(super) type UnjoinedCircuits = BTreeMap<(Instant, u64, CircuitKey), Arc<SessionAddress>>;
@@ -228,8 +226,8 @@ impl Connector {
     }
 
     pub(super) fn expire_unjoined_circuits(&mut self, now: Instant) {
-        let timeout = self.shared.config.roaming_timeout.map_or(UNJOINED_TIMEOUT, |it| it + RECONNECT_TIMEOUT);
-        let timeout = timeout.min(UNJOINED_TIMEOUT);
+        let timeout = self.shared.config.roaming_timeout.map_or(CLIENT_LINK_TIMEOUT, |it| it + RECONNECT_TIMEOUT);
+        let timeout = timeout.min(CLIENT_LINK_TIMEOUT);
         let pop_expired = || {
             let mut circuits = self.shared.unjoined_circuits.lock();
             let is_full = circuits.len() > MAX_UNJOINED_COUNT;

@@ -39,6 +39,7 @@ use weir_directory::{DirectoryError, Name, Update};
 
 pub use self::{
     address_policy::AddressPolicy,
+    admission::WaitingOpenCounts,
     client_reports::ClientReports,
     handover::Predecessor,
     parking::ParkingStatistics,
@@ -58,7 +59,7 @@ use crate::{
     endpoint::CircuitKey,
     handshake_queue::{HandshakeQueue, HandshakeRequest},
     link::{Attachment, CellSource, Connection, Fill, Incoming, LinkEvent, LinkId, LinkTable, Tuning},
-    wire::{CloseReason, Lane, Notice, Payload, Reason, Teardown},
+    wire::{CloseReason, CpuLoad, Lane, Notice, Payload, Reason, Teardown},
 };
 
 const HANDSHAKE_COST: Duration = Duration::from_micros(250);
@@ -135,6 +136,8 @@ pub struct Connector {
     handshakes: HandshakeQueue<LinkCircuitKey>,
     lost_circuits: VecDeque<LostCircuits>,
     tick_at: Instant,
+    /// When the throttle has a token for a waiting stream.
+    admit_at: Instant,
     sweeps: Sweeps,
 }
 
@@ -156,6 +159,7 @@ impl Connector {
             handshakes: HandshakeQueue::new(HANDSHAKE_COST),
             lost_circuits: VecDeque::new(),
             tick_at: Instant::ZERO,
+            admit_at: Instant::NEVER,
             sweeps: Sweeps::default(),
             shared,
         }
@@ -305,7 +309,7 @@ impl Node for Connector {
 
     fn next_deadline(&self) -> Instant {
         let is_idle = self.lost_circuits.is_empty() && self.sweeps.find_due_sweep().is_none();
-        let own_deadline = if is_idle { self.tick_at } else { Instant::ZERO };
+        let own_deadline = if is_idle { self.tick_at.min(self.admit_at) } else { Instant::ZERO };
         own_deadline.min(self.links.next_deadline()).min(self.dispatcher.next_deadline())
     }
 
@@ -325,7 +329,10 @@ impl Node for Connector {
         match incoming {
             Incoming::Cells { circuit, lane, load, payloads, .. } => match find_session(&self.circuits, circuit) {
                 Some((handle, key)) => self.dispatcher.use_session(handle, |session| {
-                    session.engine.record_path_load(now, key, load.max(self.links.get_cpu_load(now)));
+                    // A worker's rounds admit only the streams that they have time for, so a limit on their rate would
+                    // leave it idle. That is the last resort.
+                    let open_load = if self.links.is_overload_sustained(now) { CpuLoad::Overloaded } else { load };
+                    session.engine.record_loads(now, key, load.max(self.links.get_cpu_load(now)), open_load);
                     if let Err(reason) = session.handle_cells(now, &mut self.links, key, lane, payloads) {
                         session.fail_circuit(now, key, reason);
                     }

@@ -10,7 +10,7 @@ use weir_directory::{AdmissionError, Destination, Name, ServiceHealth};
 
 use super::{
     Connector, ConnectorSession, ConnectorShared,
-    admission::{Admission, Decision, OpenRequest},
+    admission::{Admission, Decision, OpenRequest, WaitingOpenCounts},
     inbox::{Message, SessionAddress},
 };
 use crate::{
@@ -95,6 +95,7 @@ impl Connector {
     pub(super) fn admit_waiting_streams(&mut self, now: Instant) -> bool {
         let mut services = self.shared.services.lock();
         let decisions = services.admission.start_round(now, self.worker_index);
+        self.admit_at = services.admission.next_deadline();
         if decisions.is_empty() {
             return false;
         }
@@ -264,10 +265,7 @@ impl ConnectorSession {
             let mut services = self.shared.services.lock();
             services.stream_count -= 1;
             services.states.get_mut(&report.service).into_iter().for_each(|state| state.stream_count -= 1);
-            match self.connect_tickets.remove(key) {
-                Some(ticket) => services.return_ticket(&report.service, ticket),
-                None => services.admission.record_close(),
-            }
+            self.connect_tickets.remove(key).into_iter().for_each(|it| services.return_ticket(&report.service, it));
         }
         Some(event)
     }
@@ -277,6 +275,10 @@ impl ConnectorShared {
     /// Counts the streams whose last event the driver has not taken.
     pub fn count_open_streams(&self) -> usize {
         self.services.lock().stream_count
+    }
+
+    pub fn count_waiting_opens(&self) -> WaitingOpenCounts {
+        self.services.lock().admission.count_waiting_opens()
     }
 
     /// Counts the streams that a policy or a limit has refused. The driver gets no event for them.

@@ -182,9 +182,23 @@ impl ConnectorShared {
     }
 
     pub(super) fn replace_directory(&self, update: Update) -> Result<(), DirectoryError> {
+        self.store_directory(|current| {
+            Directory::apply_update(current, &self.identity.chain, Scope::Full, update).map(Arc::new)
+        })
+    }
+
+    pub(super) fn adopt_directory(&self, directory: Arc<Directory>) -> Result<(), DirectoryError> {
+        self.store_directory(|current| {
+            current.map_or(Ok(()), |it| directory.check_successor_of(it)).map(|()| directory)
+        })
+    }
+
+    fn store_directory(
+        &self,
+        create_directory: impl FnOnce(Option<&Directory>) -> Result<Arc<Directory>, DirectoryError>,
+    ) -> Result<(), DirectoryError> {
         let current = self.directory.upgradable_read();
-        let directory =
-            Arc::new(Directory::apply_update(current.as_deref(), &self.identity.chain, Scope::Full, update)?);
+        let directory = create_directory(current.as_deref())?;
         tracing::info!(event = "directory_updated", version = directory.version());
         self.directory_observer.get().into_iter().for_each(|observe| observe(&directory));
         *RwLockUpgradableReadGuard::upgrade(current) = Some(directory);

@@ -1,6 +1,12 @@
 //! Applies a change to every session, a few sessions in each round, so that no keystroke waits for all of them.
 
-use std::{ops::Bound, sync::atomic::Ordering::Relaxed, time::Duration};
+use std::{
+    ops::Bound,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+
+use weir_directory::{Directory, DirectoryError};
 
 use super::{Connector, ConnectorSession, ConnectorShared, SessionHandle};
 use crate::Instant;
@@ -107,6 +113,14 @@ impl ConnectorShared {
 }
 
 impl Connector {
+    /// Like [`Self::apply_update`], for a directory that the caller has verified.
+    pub fn adopt_directory(&mut self, now: Instant, directory: Arc<Directory>) -> Result<(), DirectoryError> {
+        self.shared.adopt_directory(directory)?;
+        self.sweeps.start_sweep(Sweep::Directory);
+        self.continue_sweeps(now);
+        Ok(())
+    }
+
     /// Visits the next batch of the most urgent sweep.
     pub(super) fn continue_sweeps(&mut self, now: Instant) {
         let Some(sweep) = self.sweeps.find_due_sweep() else { return };

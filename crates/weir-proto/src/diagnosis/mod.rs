@@ -5,10 +5,6 @@
 //! `journal/path-diagnosis.md` has the alternatives.
 
 mod monitor;
-mod sample;
 mod verdict;
 
-pub use self::{
-    monitor::{PathMeasurement, PathMonitor},
-    sample::{EndpointSample, HopSample, LinkSample, LinkWait},
-};
+pub use monitor::{PathMeasurement, PathMonitor};

@@ -4,8 +4,7 @@ use std::time::Duration;
 
 use weir_directory::diagnosis::{Bottleneck, DirectionDiagnosis, PathDiagnosis, SegmentMeasurement};
 
-use super::{HopSample, LinkSample, LinkWait};
-use crate::wire::HOP_COUNT;
+use crate::wire::{HOP_COUNT, HopSample, LinkSample, LinkWait};
 
 /// The samples of the client, the three relays and the connector. A reply may be missing.
 pub(super) type Round = [Option<HopSample>; HOP_COUNT + 1];

@@ -17,6 +17,8 @@ const BUSY_PERCENTS: (u8, u8) = (55, 30);
 const FULL_PERCENT: u8 = 90;
 /// Without the round's bulk I/O.
 const LONG_ROUND_TIME: Duration = Duration::from_millis(10);
+/// Rounds of this part of it are congested. A keystroke and its echo each wait for up to two rounds.
+const CONGESTED_ROUND_DIVISOR: u32 = 10;
 /// One or two long rounds in a row may be a pause of the whole process.
 const LONG_ROUND_COUNT: u8 = 3;
 const HOLD_TIME: Duration = Duration::from_secs(1);
@@ -30,8 +32,13 @@ pub(super) struct CpuMonitor {
     is_busy: bool,
     is_saturated: bool,
     long_round_count: u8,
+    /// When the first of those rounds ended.
+    long_rounds_since: Instant,
+    congested_round_count: u8,
     full_until: Instant,
     overloaded_until: Instant,
+    /// Until then the worker may be idle only because connectors hold its load back, so it stays saturated.
+    throttled_until: Instant,
     path_saturated_until: Instant,
 }
 
@@ -46,8 +53,15 @@ impl CpuMonitor {
 
     pub fn record_round(&mut self, now: Instant, duration: Duration) {
         self.long_round_count = if duration < LONG_ROUND_TIME { 0 } else { self.long_round_count.saturating_add(1) };
+        if self.long_round_count == 1 {
+            self.long_rounds_since = now;
+        }
+        let is_congested = duration >= LONG_ROUND_TIME / CONGESTED_ROUND_DIVISOR;
+        self.congested_round_count = if is_congested { self.congested_round_count.saturating_add(1) } else { 0 };
         if self.long_round_count >= LONG_ROUND_COUNT {
-            self.overloaded_until = now + HOLD_TIME;
+            (self.overloaded_until, self.throttled_until) = (now + HOLD_TIME, now + 3 * HOLD_TIME);
+        } else if self.congested_round_count >= LONG_ROUND_COUNT && (self.is_saturated || now < self.throttled_until) {
+            self.throttled_until = now + 3 * HOLD_TIME;
         }
         if self.percent >= FULL_PERCENT {
             self.full_until = now + HOLD_TIME;
@@ -77,9 +91,16 @@ impl CpuMonitor {
         now < self.full_until.max(self.overloaded_until)
     }
 
+    /// Whether every round has been long for a while. One batch of streams that open or close together ends sooner.
+    pub fn is_overload_sustained(&self, now: Instant) -> bool {
+        self.long_round_count >= LONG_ROUND_COUNT
+            && (self.long_rounds_since + HOLD_TIME / 2..self.overloaded_until).contains(&now)
+    }
+
     pub fn get_load(&self, now: Instant) -> CpuLoad {
-        match self.is_saturated {
+        match self.is_saturated || now < self.throttled_until {
             _ if now < self.overloaded_until => CpuLoad::Overloaded,
+            true if self.congested_round_count >= LONG_ROUND_COUNT => CpuLoad::Congested,
             true => CpuLoad::Saturated,
             false => CpuLoad::Normal,
         }
@@ -98,5 +119,37 @@ mod tests {
             monitor.get_use(Instant::from_micros(1), Role::Relay)
         });
         assert_eq!(uses, [CpuUse::Light, CpuUse::Busy, CpuUse::Busy, CpuUse::Light]);
+    }
+
+    /// Records `round_count` rounds of `milliseconds` each, and returns the time of the last.
+    fn run_rounds(monitor: &mut CpuMonitor, now: Instant, round_count: u32, milliseconds: u64) -> Instant {
+        let duration = Duration::from_millis(milliseconds);
+        (1..=round_count).for_each(|index| monitor.record_round(now + duration * index, duration));
+        now + duration * round_count
+    }
+
+    #[test]
+    fn congestion_ends_with_the_first_short_round_and_keeps_a_throttled_worker_saturated() {
+        let mut monitor = CpuMonitor::default();
+        let now = run_rounds(&mut monitor, Instant::ZERO, 5, 3);
+        assert_eq!(monitor.get_load(now), CpuLoad::Normal);
+        (0..20).for_each(|_| monitor.record_percent(100));
+        let now = run_rounds(&mut monitor, now, 1, 3);
+        assert_eq!(monitor.get_load(now), CpuLoad::Congested);
+        (0..20).for_each(|_| monitor.record_percent(20));
+        let now = run_rounds(&mut monitor, now, 1, 0);
+        assert_eq!([now, now + 3 * HOLD_TIME].map(|it| monitor.get_load(it)), [CpuLoad::Saturated, CpuLoad::Normal]);
+    }
+
+    #[test]
+    fn repeated_batches_of_long_rounds_are_no_sustained_overload() {
+        let (mut monitor, mut now) = (CpuMonitor::default(), Instant::ZERO);
+        for _ in 0..10 {
+            now = run_rounds(&mut monitor, now, 10, 20);
+            assert!(monitor.get_load(now) == CpuLoad::Overloaded && !monitor.is_overload_sustained(now));
+            now = run_rounds(&mut monitor, now, 1, 1);
+        }
+        now = run_rounds(&mut monitor, now, 30, 20);
+        assert!(monitor.is_overload_sustained(now) && !monitor.is_overload_sustained(now + HOLD_TIME));
     }
 }

@@ -16,6 +16,11 @@ pub(crate) const SERVER_HEARTBEAT: Duration = Duration::from_millis(500);
 /// Long enough for a lost packet to be retransmitted twice, and short enough to resume a stream within 4 s.
 const MIN_TIMEOUT: Duration = Duration::from_millis(1700);
 const MAX_TIMEOUT: Duration = Duration::from_millis(3000);
+/// A silence that is found within this time of the failure is still reported within 5 s, but no time is left for a dial and
+/// a build. The relay's own heartbeat takes 0.5 s longer.
+pub(crate) const MAX_DETECTION_TIME: Duration = Duration::from_millis(4200);
+/// Behind a queue that overflows, TCP can need four retransmissions, each after twice the last one's wait.
+const BACKOFF_FACTOR: u32 = 16;
 const MIN_RTT_WINDOW: Duration = Duration::from_secs(60);
 /// How much longer than the RTT a reply may take before it is late.
 const REPLY_MARGIN: Duration = Duration::from_millis(300);
@@ -51,6 +56,10 @@ impl<T: Copy> Link<T> {
         Some(self.liveness.latest_rtt.max(self.get_ping_age(now)).saturating_sub(self.liveness.min_rtt.get()?))
     }
 
+    pub fn get_latest_rtt(&self) -> Option<Duration> {
+        self.liveness.smoothed_rtt.map(|_| self.liveness.latest_rtt)
+    }
+
     /// When the last ping that the peer has answered was sent.
     pub fn get_answered_ping_time(&self) -> Option<Instant> {
         self.liveness.smoothed_rtt.map(|_| self.liveness.answered_ping_at)
@@ -61,6 +70,18 @@ impl<T: Copy> Link<T> {
         // Each change costs a ping, so small changes of the RTT must not cause one.
         let spare_time = detection_time.saturating_sub(self.liveness.get_timeout());
         SERVER_HEARTBEAT * spare_time.div_duration_f64(SERVER_HEARTBEAT) as u32
+    }
+
+    /// Whether the last pong came too late to prevent a silence. The next silence is then probably a queue, to which
+    /// probes of the route and early retransmissions would add.
+    pub(super) fn has_long_queue(&self) -> bool {
+        self.liveness.latest_rtt >= MIN_TIMEOUT
+    }
+
+    /// How much longer than the lowest RTT the last ping took, if it was sent after `since`.
+    pub(super) fn get_pong_delay(&self, since: Instant) -> Option<Duration> {
+        let liveness = &self.liveness;
+        (liveness.answered_ping_at >= since).then_some(liveness.latest_rtt.saturating_sub(liveness.min_rtt.get()?))
     }
 
     /// How long a ping has been unanswered.
@@ -86,6 +107,8 @@ pub(super) struct Liveness {
     initial_delay: Duration,
     /// How much longer any pong may take before it is late or its link silent, because every link has that much jitter.
     pub margin: Duration,
+    /// The queue that a client's other links have met since this one's ping. It lengthens the timeout.
+    pub shared_delay: Duration,
     latest_rtt: Duration,
     pub min_rtt: WindowedMinimum,
 }
@@ -110,6 +133,7 @@ impl Liveness {
             smoothed_rtt: None,
             initial_delay: Duration::ZERO,
             margin: Duration::ZERO,
+            shared_delay: Duration::ZERO,
             latest_rtt: Duration::ZERO,
             min_rtt: WindowedMinimum::default(),
         }
@@ -141,7 +165,7 @@ impl Liveness {
     }
 
     pub fn record_rtt(&mut self, now: Instant, sample: Duration) {
-        self.initial_delay = Duration::ZERO;
+        (self.initial_delay, self.shared_delay) = (Duration::ZERO, Duration::ZERO);
         self.min_rtt.update(now, sample, MIN_RTT_WINDOW);
         (self.answered_ping_at, self.answered_interval, self.unanswered_ping) =
             (now - sample, self.heartbeat_interval, None);
@@ -218,7 +242,11 @@ impl Liveness {
     pub fn next_deadline(&self) -> Instant {
         match self.get_quiet_start() {
             _ if self.is_silent => Instant::NEVER,
-            Some(since) => since + self.get_timeout().max(self.initial_delay + MIN_TIMEOUT / 2),
+            Some(since) => {
+                let deadline = since + self.get_timeout().max(self.initial_delay + MIN_TIMEOUT / 2);
+                let extension = BACKOFF_FACTOR * self.shared_delay.saturating_sub(REPLY_MARGIN / 5);
+                deadline.max((deadline + extension).min(self.estimate_failure_time() + MAX_DETECTION_TIME))
+            }
             None if self.is_passive => self.last_received_at + self.heartbeat_interval,
             None => self.answered_ping_at + self.heartbeat_interval,
         }

@@ -39,7 +39,7 @@ pub(crate) use self::cpu_load::SATURATED_MARK_LIFETIME;
 pub(crate) use self::table::ENDPOINT_GOSSIP_BUDGET;
 pub use self::{
     accounts::BandwidthPool,
-    bulk::{ConnectionSet, KernelState},
+    bulk::{ConnectionSet, KernelState, RENO_CONNECTION_COUNT},
     cell_source::Fill,
     gossip_buffer::UpdateSlot,
     liveness::LinkHealth,
@@ -63,7 +63,7 @@ use self::{
 pub(crate) use self::{
     cell_source::CellSource,
     gossip_buffer::{MEMORY_REFUSAL, SMALL_GOSSIP_SIZE},
-    liveness::SERVER_HEARTBEAT,
+    liveness::{MAX_DETECTION_TIME, SERVER_HEARTBEAT},
     outgoing_gossip::{EncodedUpdate, OutgoingGossip},
     update_transfer::MIN_UPDATE_WINDOW,
 };

@@ -3,10 +3,9 @@
 use super::{Class, Link, LinkId, LinkTable, credit::Permit};
 use crate::{
     Instant,
-    diagnosis::{LinkSample, LinkWait},
     link::Attachment,
     time::to_u32,
-    wire::{CELL_SIZE, Lane},
+    wire::{CELL_SIZE, Lane, LinkSample, LinkWait},
 };
 
 impl<T: Copy> LinkTable<T> {

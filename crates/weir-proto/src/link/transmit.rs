@@ -40,6 +40,10 @@ impl<T: Copy> Link<T> {
         for frame in self.bulk.take_report_frames(now, connection).iter().flatten() {
             writer.write_frame(frame);
         }
+        if let Some((header, runs)) = self.bulk.take_repair(now, connection, writer.remaining() - SMALL_FRAME_SIZE) {
+            writer.write_frame(&Frame::Paced(header));
+            return writer.write_runs(&runs);
+        }
         if connection == Connection::Interactive {
             if self.get_output_urgency() != OutputUrgency::None {
                 self.write_control(now, writer, accounts);
@@ -48,7 +52,7 @@ impl<T: Copy> Link<T> {
             self.write_gossip(now, writer, accounts);
             self.write_ping(now, writer);
             // A paced record has already counted the prepaid cells.
-            self.bulk.record_interactive_bytes(writer.len().min(cell_count * CELL_SIZE + SMALL_FRAME_SIZE));
+            self.bulk.record_interactive_bytes(now, writer.len().min(cell_count * CELL_SIZE + SMALL_FRAME_SIZE));
         }
         // Paced cells get their own record on the interactive connection, since it may have to wait for its turn.
         if connection == self.bulk.current_connection() && (connection != Connection::Interactive || writer.is_empty())
@@ -244,6 +248,6 @@ impl<T: Copy> Link<T> {
         }
         // Prepaid cells follow on the interactive connection, and count as part of this record.
         let byte_count = (writer.len() - start).max(cell_count * CELL_SIZE);
-        self.bulk.record_sent(now, header, byte_count, writer.len() > runs_start);
+        self.bulk.record_sent(now, header, byte_count, writer.get_bytes(runs_start));
     }
 }

@@ -7,14 +7,13 @@ use std::time::Duration;
 use super::{GossipBuffer, Incoming, Link, OutgoingGossip};
 use crate::{
     Instant,
-    window::WindowEstimator,
+    window::{MIN_RTT, WindowEstimator},
     wire::{CloseReason, Violation},
 };
 
 /// A larger update is sent separately, with this first window. It takes 0.25 s at 256 kbit/s.
 pub(crate) const MIN_UPDATE_WINDOW: u32 = 8 << 10;
 const MAX_UPDATE_WINDOW: u64 = 1 << 20;
-const MIN_RTT: Duration = Duration::from_millis(4);
 /// Another relay is asked too after this long and two RTTs without a fragment, or after `MAX_EXCLUSIVE_TIME` in all.
 const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_EXCLUSIVE_TIME: Duration = Duration::from_secs(60);

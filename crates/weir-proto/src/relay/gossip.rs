@@ -17,7 +17,7 @@ use crate::{
     Instant, TokenBucket,
     gossip::get_uptime,
     link::{LinkId, MIN_UPDATE_WINDOW, OutgoingGossip},
-    wire::Gossip,
+    wire::{Gossip, PATH_RELAY_COUNT, ServiceGossip},
 };
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -64,6 +64,8 @@ pub(super) struct GossipState {
     is_peer_synchronized: bool,
     is_peer_subscribed: bool,
     pub has_peer_shortage: bool,
+    /// By a connector's last gossip, up to `PATH_RELAY_COUNT`.
+    pub linked_relay_count: u8,
     pub is_subscribed: bool,
     /// When this relay last wanted the link for gossip or for measuring a region.
     needed_at: Instant,
@@ -73,6 +75,7 @@ pub(super) struct GossipState {
     /// A client's unanswered query.
     query_sites: Option<Vec<Name>>,
     update_window: u32,
+    service_query: Option<Box<ServiceGossip>>,
     /// The sites of that query to which the client has subscribed.
     subscribed_sites: Vec<Name>,
     /// The link is in `Relay::unanswered_links`.
@@ -104,6 +107,7 @@ impl Relay {
         if role == Role::Client {
             state.gossip.peer_version = Some(gossip.directory_version);
             state.gossip.update_window = gossip.update_window;
+            state.gossip.service_query = gossip.services.filter(|it| matches!(**it, ServiceGossip::Query { .. }));
             self.refresh_directory(now);
             let sites = if gossip.is_subscribed { self.subscribe_client(id, &gossip.query_sites) } else { Vec::new() };
             let Some(LinkState { gossip: state, .. }) = self.link_states.get_mut(id) else { return };
@@ -115,6 +119,9 @@ impl Relay {
         state.gossip.peer_version = state.gossip.peer_version.max(Some(gossip.directory_version));
         state.gossip.is_peer_subscribed = gossip.is_subscribed;
         state.gossip.has_peer_shortage = gossip.relay_shortage.is_some();
+        state.gossip.linked_relay_count =
+            gossip.relay_shortage.as_ref().map_or(PATH_RELAY_COUNT, |it| it.working_relays.len().min(PATH_RELAY_COUNT))
+                as u8;
         state.gossip.is_peer_synchronized = gossip.is_synchronized;
         // It is stored before it is verified.
         if let Some(signed) = gossip.credential.take().filter(|it| it.credential.bytes().len() <= MAX_CREDENTIAL_SIZE) {
@@ -219,11 +226,24 @@ impl Relay {
             (state.is_subscribed, Scope::from(peer.role), state.status_cursor);
         let mut gossip = Gossip { directory_version, is_synchronized, is_draining, is_subscribed, ..Gossip::default() };
         let mut update = None;
+        let (held_groups, keys) = match state.service_query.as_deref() {
+            Some(ServiceGossip::Query { held_groups, keys }) => (Some(held_groups), &keys[..]),
+            _ => (None, &[][..]),
+        };
         if let (Some(directory), Some(peer_version)) = (&self.directory, state.peer_version)
-            && peer_version < directory_version
+            && peer_version <= directory_version
             && !link.is_sending_update()
         {
-            update = self.shared.get_update(directory, peer_version, scope);
+            // A client that names no groups has every service.
+            let client = peer.signed_credential.as_ref().filter(|_| peer.role == Role::Client);
+            let client = client.filter(|_| peer_version < directory_version || held_groups.is_some());
+            let selection = client.and_then(|signed| {
+                let held_groups = held_groups.unwrap_or(&signed.credential.groups);
+                directory.select_services(&signed.credential, peer_version, held_groups)
+            });
+            if peer_version < directory_version || selection.is_some() {
+                update = self.shared.get_update(directory, peer_version, scope, selection);
+            }
         }
         let is_separate = peer.role == Role::Client;
         let separate_update = update.take_if(|it| is_separate && it.bytes.len() > MIN_UPDATE_WINDOW as usize);
@@ -240,6 +260,8 @@ impl Relay {
                 get_uptime(now),
                 &mut self.rng,
             );
+            gossip.services =
+                (!keys.is_empty()).then(|| Box::new(ServiceGossip::Lookup(directory.create_lookup(keys))));
             gossip.groups = directory.get_policy_groups(&signed.credential).into_owned();
             (gossip.unix_time, gossip.query_sites) = (self.shared.unix_time(), state.subscribed_sites.clone());
             has_news = true;
@@ -274,7 +296,7 @@ impl Relay {
             self.links.send_update(id, OutgoingGossip::new(&Gossip::default(), Some(update)), window);
         }
         (state.peer_version, state.status_cursor) = (peer_version, status_cursor);
-        (state.query_sites, state.announced) = (None, Some((announcement, is_subscribed)));
+        (state.query_sites, state.service_query, state.announced) = (None, None, Some((announcement, is_subscribed)));
     }
 
     /// Keeps links to the relays that this one subscribes to, and to one relay of each region for its RTT.

@@ -43,6 +43,7 @@ use crate::{
     Instant, Node,
     handshake_queue::{HandshakeQueue, HandshakeRequest},
     link::{Connection, Incoming, LinkEvent, LinkId, LinkTable, Tuning},
+    timeouts::CLIENT_LINK_TIMEOUT,
     wire::{AccountId, CELL_SIZE, CloseReason, Notice, Teardown},
 };
 
@@ -77,7 +78,7 @@ impl Default for RelayConfig {
             bandwidth_limit: None,
             max_links_per_identity: 256,
             max_circuits_per_identity: 1024,
-            client_link_timeout: Duration::from_secs(60),
+            client_link_timeout: CLIENT_LINK_TIMEOUT,
             tuning: Tuning::default(),
         }
     }

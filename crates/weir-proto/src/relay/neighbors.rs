@@ -18,7 +18,7 @@ use crate::{
         credit::{CreditPolicy, FLOOR_COST},
     },
     time::Backoff,
-    wire::{AccountId, CloseReason, Purpose, Reason, Teardown},
+    wire::{AccountId, CloseReason, Gossip, Purpose, Reason, Teardown},
 };
 
 const IDLE_HEARTBEAT: Duration = Duration::from_secs(5);
@@ -45,7 +45,6 @@ const CIRCUITS_PER_CLIENT_LINK: usize = 2;
 const MIN_SILENT_PING_AGE: Duration = Duration::from_secs(1);
 /// A link keeps its short heartbeat for this long after it was last watched.
 const WATCH_TIMEOUT: Duration = Duration::from_secs(2);
-const MAX_CLIENT_GOSSIP_SIZE: usize = 1 << 10;
 
 pub(super) struct LinkState {
     pub gossip: GossipState,
@@ -181,7 +180,7 @@ impl Relay {
             credit: CreditPolicy::for_relay(self.shared.credit_pool.clone(), config.circuit_buffer_limit, is_client),
             heartbeat_interval: if role == Role::Connector { SERVER_HEARTBEAT } else { IDLE_HEARTBEAT },
             silence_grace: if is_client { config.client_link_timeout } else { Duration::ZERO },
-            max_gossip_size: if is_client { MAX_CLIENT_GOSSIP_SIZE } else { MAX_GOSSIP_SIZE },
+            max_gossip_size: if is_client { Gossip::MAX_QUERY_SIZE } else { MAX_GOSSIP_SIZE },
             tuning: config.tuning,
         }
     }
@@ -240,6 +239,17 @@ impl Relay {
             |link: &Link<_>| link.peer().name == current.peer().name && link.created_at() < current.created_at();
         let ids = self.infrastructure_links.iter().copied().filter(|&id| self.links.get(id).is_some_and(is_earlier));
         ids.collect::<Vec<_>>().into_iter().for_each(|id| self.links.close(id, CloseReason::Restarting));
+    }
+
+    /// Whether the connector of `closed` opened another link while that one still answered, as only a standby does.
+    fn has_successor(&self, now: Instant, closed: &Link<CircuitSide>) -> bool {
+        let mut links = self.infrastructure_links.iter().filter_map(|&id| self.links.get(id));
+        !closed.is_overdue(now)
+            && links.any(|link| {
+                link.peer().name == closed.peer().name
+                    && link.created_at() < closed.last_received_at()
+                    && link.created_at() > closed.created_at()
+            })
     }
 
     pub(super) fn count_client_circuits(&self, name: &Name) -> usize {
@@ -367,6 +377,10 @@ impl Relay {
             (Role::Client, CloseReason::Idle) if is_remote => Reason::Finished,
             (Role::Client, _) => Reason::ClientLinkLost,
             (Role::Connector, CloseReason::Restarting) => Reason::ConnectorRestarting,
+            // The end of a bulk connection, or a reset, can overtake that `Close` and the successor's announcement.
+            (Role::Connector, CloseReason::ConnectionLost) if self.has_successor(now, link) => {
+                Reason::ConnectorRestarting
+            }
             (Role::Connector, _) => Reason::ConnectorLinkLost,
             (Role::Relay, _) if link.is_welcomed() => Reason::RelayLinkLost,
             (Role::Relay, _) => Reason::RelayUnreachable,

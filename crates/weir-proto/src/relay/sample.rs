@@ -3,8 +3,7 @@
 use super::{CircuitKey, Relay, Side, queue::CellQueue};
 use crate::{
     Instant,
-    diagnosis::{HopSample, LinkSample},
-    wire::{CELL_SIZE, CpuLoad},
+    wire::{CELL_SIZE, CpuLoad, HopSample, LinkSample},
 };
 
 impl Relay {

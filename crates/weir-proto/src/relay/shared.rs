@@ -11,8 +11,8 @@ use std::{
 
 use parking_lot::{Mutex, RwLock};
 use weir_directory::{
-    AdmissionError, Directory, DirectoryError, Identity, Name, Role, Scope, SignedCredential, SignedHead, UnixSeconds,
-    Update, VerifyingKey,
+    AdmissionError, Directory, DirectoryError, Identity, Name, Role, Scope, Selection, SignedCredential, SignedHead,
+    UnixSeconds, Update, VerifyingKey,
     health::{HealthView, Impairment},
 };
 
@@ -130,11 +130,26 @@ impl RelayShared {
     }
 
     pub fn apply_update(&self, update: Update) -> Result<(), DirectoryError> {
+        self.replace_directory(|current| {
+            Directory::apply_update(current, &self.identity.chain, Scope::Full, update).map(Arc::new)
+        })
+    }
+
+    /// Like [`Self::apply_update`], for a directory that the caller has verified.
+    pub fn adopt_directory(&self, directory: Arc<Directory>) -> Result<(), DirectoryError> {
+        self.replace_directory(|current| {
+            current.map_or(Ok(()), |it| directory.check_successor_of(it)).map(|()| directory)
+        })
+    }
+
+    fn replace_directory(
+        &self,
+        create_directory: impl FnOnce(Option<&Directory>) -> Result<Arc<Directory>, DirectoryError>,
+    ) -> Result<(), DirectoryError> {
         let current = self.directory.upgradable_read();
-        let directory = Directory::apply_update(current.as_deref(), &self.identity.chain, Scope::Full, update)?;
+        let directory = create_directory(current.as_deref())?;
         tracing::info!(event = "directory_updated", version = directory.version());
         self.update_slot.set_head(directory.head());
-        let directory = Arc::new(directory);
         *parking_lot::RwLockUpgradableReadGuard::upgrade(current) = Some(directory);
         self.notify_directory_observer();
         Ok(())
@@ -158,8 +173,9 @@ impl RelayShared {
         directory: &Directory,
         base_version: u64,
         scope: Scope,
+        selection: Option<Selection>,
     ) -> Option<Arc<EncodedUpdate>> {
-        self.update_caches[scope as usize].lock().get_update(directory, base_version, scope, self.budget())
+        self.update_caches[scope as usize].lock().get_update(directory, base_version, scope, selection, self.budget())
     }
 
     /// Calls `observer` with each directory that the relay adopts and may save. It must not block.

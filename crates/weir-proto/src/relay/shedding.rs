@@ -9,7 +9,7 @@ use rand::seq::IteratorRandom;
 use weir_directory::{Directory, StatusBody};
 
 use super::{CircuitKey, Relay, health::MIN_CONTENDING_COUNT};
-use crate::{Instant, wire::Notice};
+use crate::{Instant, timeouts::SHED_TIME, wire::Notice};
 
 /// Below the load at which the relay reports itself as saturated.
 const SHEDDING_LOAD_PERCENT: u8 = 85;
@@ -20,8 +20,6 @@ const SHED_DIVISOR: usize = 10;
 const MAX_SHED_COUNT: usize = 100;
 /// The burst after a neighbor's failure delays pongs by less at every relay. Moving all circuits would prolong it.
 const EVACUATION_DELAY: Duration = Duration::from_millis(100);
-/// A client that has not moved its circuit has no better path, and is not asked again for this long.
-const NOTICE_INTERVAL: Duration = Duration::from_secs(30);
 
 /// A circuit's part in shedding.
 #[derive(Debug, Default)]
@@ -59,7 +57,7 @@ impl Relay {
     pub(super) fn review_activity(&mut self, now: Instant, key: CircuitKey, shedding: &mut Shedding) {
         let Some(activity) = self.circuits.get_mut(key).map(|circuit| &mut circuit.activity) else { return };
         let cell_count @ 1.. = std::mem::take(&mut activity.cell_count) else { return };
-        let may_ask = now - activity.asked_at >= NOTICE_INTERVAL;
+        let may_ask = now - activity.asked_at >= SHED_TIME;
         match shedding {
             Shedding::Evacuate if may_ask => self.ask_to_leave(now, key),
             Shedding::Compare(counts) => counts.push((key, cell_count, may_ask)),

@@ -6,6 +6,9 @@
 //! It watches the relays whose statuses it subscribes to. While two relays answer in time, three work. Otherwise it
 //! watches all its links, and if those are late too, it dials all other relays at once. So it knows of a shortage within
 //! one dial's timeout at any network size.
+//!
+//! The minority of a partition between relays sees the same fall. Connectors link to both sides, so endpoints are told
+//! nothing while one of them has links to more relays than work here.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -28,7 +31,7 @@ pub(super) struct Shortage {
     since: Instant,
     /// Includes this relay.
     working_relays: Vec<Name>,
-    /// The other working relays have seen it too. Otherwise one of them may join this relay to the rest.
+    /// The other working relays have seen it too, and no connector reaches more relays. Otherwise it may be a partition.
     is_confirmed: bool,
 }
 
@@ -99,12 +102,23 @@ impl Relay {
                 let state = self.get_neighbor_link(name).and_then(|id| self.link_states.get(id));
                 state.is_some_and(|state| state.gossip.has_peer_shortage)
             });
+            // Without a spare relay, a partition leaves no path either.
+            let has_spare_relay = directory.enrolled_relays().nth(PATH_RELAY_COUNT).is_some();
+            let is_partition = has_spare_relay && self.get_linked_relay_count(now) > working_relays.len();
             Shortage {
-                is_confirmed,
+                is_confirmed: is_confirmed && !is_partition,
                 since: shortage.as_ref().map(|it| it.since).or(last_loss_at).unwrap_or(now),
                 working_relays,
             }
         });
+    }
+
+    /// Returns the highest `linked_relay_count` of the connectors that are not silent.
+    fn get_linked_relay_count(&self, now: Instant) -> usize {
+        let is_heard =
+            |link: &Link<_>| link.peer().role == Role::Connector && link.get_health(now) != LinkHealth::Silent;
+        let ids = self.infrastructure_links.iter().filter(|&&id| self.links.get(id).is_some_and(is_heard));
+        ids.map(|&id| self.link_states[id].gossip.linked_relay_count.into()).max().unwrap_or(0)
     }
 
     /// Returns the latest time from which on two other relays have each answered a ping.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use weir_directory::{GroupId, Name, SignedCredential, SignedHead, SignedStatus, Update};
+use weir_directory::{GroupId, Name, ServiceKey, ServiceLookup, SignedCredential, SignedHead, SignedStatus, Update};
 
 use super::{
     Allocation, CELL_SIZE, CircuitId, CloseReason, CpuUse, Delays, Demand, Lane, Payload, RUN_HEADER_SIZE,
@@ -233,12 +233,25 @@ pub struct Gossip {
     pub credential: Option<Arc<SignedCredential>>,
     /// From a client: how many bytes of a large update, which the answer leaves out, the relay may send separately.
     pub update_window: u32,
-    /// From a relay.
+    /// From a relay. From a connector: the relays that it has links to, unless they are as many as a path has.
     pub relay_shortage: Option<RelayShortage>,
     /// To a client: a site to which it has subscribed has changed. This is no answer, and no other field is set.
     pub is_notification: bool,
     /// From a connector: it has replaced the process that has its earlier links.
     pub has_taken_over: bool,
+    /// Between a relay and a client that has only some services. It is last, and takes no byte if it is `None`.
+    #[serde(skip_serializing_if = "Option::is_none", skip_deserializing)]
+    pub services: Option<Box<ServiceGossip>>,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum ServiceGossip {
+    /// From a client: the groups whose services it has, and the keys of other services that it needs.
+    Query {
+        held_groups: Vec<GroupId>,
+        keys: Vec<ServiceKey>,
+    },
+    Lookup(ServiceLookup),
 }
 
 /// The sender has seen the number of working relays fall below that of a path.
@@ -261,8 +274,13 @@ pub struct CatchUpEvidence {
 }
 
 impl Gossip {
+    /// The limit of a client's gossip. The longest sites and the most groups leave room for four keys.
+    pub(crate) const MAX_QUERY_SIZE: usize = 1 << 10;
+
     pub(crate) fn decode(bytes: &[u8]) -> Option<Box<Self>> {
-        decode_prefix(bytes)
+        let (mut gossip, suffix) = postcard::take_from_bytes::<Box<Self>>(bytes).ok()?;
+        gossip.services = decode_prefix(suffix).flatten();
+        Some(gossip)
     }
 
     /// Returns the offset of the byte that says whether the encoded gossip has an update.
@@ -351,6 +369,20 @@ impl<'a> RecordWriter<'a> {
         self.length += 2 + encoded.len();
         self.open_run = None;
         true
+    }
+
+    /// Returns what has been written after the writer had `length` bytes.
+    pub fn get_bytes(&self, length: usize) -> &[u8] {
+        &self.buffer[length..self.length]
+    }
+
+    /// Appends the `runs` of an earlier record.
+    ///
+    /// # Panics
+    /// If they exceed [`Self::remaining`].
+    pub fn write_runs(&mut self, runs: &[u8]) {
+        self.buffer[self.length..][..runs.len()].copy_from_slice(runs);
+        (self.length, self.open_run) = (self.length + runs.len(), None);
     }
 
     /// Whether a cell fits, whichever run it belongs to.

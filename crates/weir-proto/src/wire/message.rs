@@ -6,8 +6,7 @@
 use serde::{Deserialize, Serialize};
 use weir_directory::{Destination, Endorsement, Name, Signed, SignedCredential, diagnosis::ClientReport};
 
-use super::{Capabilities, Lane, Lease, Outcome, Teardown, Violation};
-use crate::diagnosis::HopSample;
+use super::{Capabilities, HopSample, Lane, Lease, Outcome, Teardown, Violation};
 
 pub const LENGTH_SIZE: usize = 2;
 

@@ -11,8 +11,9 @@ mod message;
 mod paced;
 mod reason;
 mod run;
+mod sample;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 
 pub use capabilities::Capabilities;
 pub use cell::{CELL_SIZE, CircuitId, HOP_COUNT, Lane, PATH_RELAY_COUNT, Payload};
@@ -22,7 +23,7 @@ pub use chunk::{
 };
 pub use frame::{
     AccountId, CatchUpEvidence, Frame, Gossip, Hello, Item, MAX_RECORD_SIZE, MIN_RECORD_CAPACITY, Notice, Purpose,
-    RecordWriter, RelayShortage, read_item,
+    RecordWriter, RelayShortage, ServiceGossip, read_item,
 };
 pub use lease::Lease;
 pub use message::{
@@ -32,6 +33,7 @@ pub use message::{
 pub use paced::{Allocation, CpuUse, Delays, Demand, MAX_BULK_CONNECTION_COUNT, RecordHeader};
 pub use reason::{CloseReason, Outcome, Reason, Teardown, Violation};
 pub use run::{CpuLoad, MAX_RUN_LENGTH, RUN_HEADER_SIZE, RunHeader};
+pub use sample::{EndpointSample, HopSample, LinkSample, LinkWait};
 
 pub const PROTOCOL_VERSION: u8 = 3;
 

@@ -23,12 +23,14 @@ pub enum CpuLoad {
     Normal = 0,
     /// Paced cells wait for it.
     Saturated = 0x30,
-    /// Interactive cells do too.
-    Overloaded = 0x50,
+    /// Interactive cells wait for a few milliseconds, so connectors admit fewer streams.
+    Congested = 0x50,
+    /// Interactive cells wait long enough to look like a failure.
+    Overloaded = 0x60,
 }
 
 impl CpuLoad {
-    pub const ALL: [Self; 3] = [Self::Normal, Self::Saturated, Self::Overloaded];
+    pub const ALL: [Self; 4] = [Self::Normal, Self::Saturated, Self::Congested, Self::Overloaded];
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

@@ -18,7 +18,7 @@ use weir_directory::VerifyingKey;
 
 use super::{
     DialError, Dialer, Mode, ModeSetting, WEBSOCKET_RECHECK_INTERVAL,
-    race::{connect_route, resolve_endpoints},
+    race::{Timing, connect_route, resolve_endpoints},
     route::{Hop, Route},
 };
 use crate::{LinkTls, SecureConnection};
@@ -54,9 +54,16 @@ impl Dialer {
 
     /// Probes `route`, on which a connection has stalled, and looks for another if the probe stalls too.
     pub async fn check_route(&self, check: &PathCheck, route: &Route) -> Result<Route, DialError> {
-        match self.probe_route(check, route.clone()).await {
-            Err(DialError::Stalled { .. }) => self.compare_routes(check, route).await,
-            result => result,
+        let (mut connection, timing) = self.connect_probe(check, route).await?;
+        // A queue this long explains the stall, and the probes would add to it.
+        if timing.connect >= MIN_STALL_TIMEOUT {
+            return Err(DialError::Stalled { address: route.hop.target.to_string(), echoed_size: 0 });
+        }
+        let result = run_probe(&mut connection, route, check.probe_size, timing.handshake).await;
+        drop(connection);
+        match result {
+            Ok(()) => Ok(route.clone()),
+            Err(_) => self.compare_routes(check, route).await,
         }
     }
 
@@ -161,11 +168,14 @@ impl Dialer {
     }
 
     async fn probe_route(&self, check: &PathCheck, route: Route) -> Result<Route, DialError> {
-        let handshake = |socket| check.tls.connect(socket, check.key);
-        let result = timeout(self.get_check_dial_timeout(), connect_route(self, &route, &handshake)).await;
-        let (mut connection, timing) =
-            result.unwrap_or_else(|_| Err(DialError::TimedOut { address: route.hop.target.to_string() }))?;
+        let (mut connection, timing) = self.connect_probe(check, &route).await?;
         run_probe(&mut connection, &route, check.probe_size, timing.handshake).await.map(|()| route)
+    }
+
+    async fn connect_probe(&self, check: &PathCheck, route: &Route) -> Result<(SecureConnection, Timing), DialError> {
+        let handshake = |socket| check.tls.connect(socket, check.key);
+        let result = timeout(self.get_check_dial_timeout(), connect_route(self, route, &handshake)).await;
+        result.unwrap_or_else(|_| Err(DialError::TimedOut { address: route.hop.target.to_string() }))
     }
 
     /// It is short, so that a check during an outage ends without traffic.

@@ -7,7 +7,7 @@ use tokio::{io::AsyncReadExt, time::timeout};
 use weir_directory::{DOMAIN_SUFFIX, Destination, HostPattern, RecordType};
 
 use super::{Responder, message::Query};
-use crate::{capture::list_proxy_hosts, session::Session};
+use crate::{capture::list_proxy_hosts, session::DeviceContext};
 
 /// A stub resolver gives up after 5 s and asks again, which an unknown name should not need.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(3);
@@ -15,7 +15,7 @@ pub const SITE_TIMEOUT: Duration = Duration::from_secs(20);
 /// Any web page can make up names below a wildcard. From this use of the pool on, a new one must exist at its site.
 const MAX_UNCHECKED_PERCENT: usize = 25;
 
-impl Responder for Session {
+impl Responder for DeviceContext {
     async fn answer_request(&self, request: &[u8], is_udp: bool) -> Option<Vec<u8>> {
         let Some(query) = Query::parse(request, is_udp) else {
             self.record_drop("malformed_dns");
@@ -30,7 +30,7 @@ impl Responder for Session {
 }
 
 /// Returns `None` if the name is not the network's.
-async fn answer_query(session: &Session, query: &Query<'_>) -> Option<Vec<u8>> {
+async fn answer_query(session: &DeviceContext, query: &Query<'_>) -> Option<Vec<u8>> {
     let (client, name) = (session.gateway.client(), query.name.as_str());
     if let Some(address) = query.get_reverse_address().filter(|address| session.pool.subnet().contains(address)) {
         return Some(match session.address_book.lock().get_name(address) {
@@ -59,7 +59,11 @@ async fn answer_query(session: &Session, query: &Query<'_>) -> Option<Vec<u8>> {
     };
     // An idle client's directory may be old.
     if !is_listed() {
-        let _ = timeout(FETCH_TIMEOUT, client.fetch_directory()).await;
+        // A name outside `DOMAIN_SUFFIX` may be public, so no relay gets its hash.
+        let _ = match service.and(Destination::new(name, None).ok()) {
+            Some(destination) => timeout(FETCH_TIMEOUT, client.fetch_service(destination)).await,
+            None => timeout(FETCH_TIMEOUT, client.fetch_directory()).await,
+        };
     }
     if !is_listed() {
         return service.map(|_| query.reply_without_records(RCODE::NameError));
@@ -75,7 +79,7 @@ async fn answer_query(session: &Session, query: &Query<'_>) -> Option<Vec<u8>> {
     }))
 }
 
-async fn answer_address(session: &Session, query: &Query<'_>) -> io::Result<Vec<u8>> {
+async fn answer_address(session: &DeviceContext, query: &Query<'_>) -> io::Result<Vec<u8>> {
     let name = &query.name;
     let Ok(destination) = Destination::new(name, None) else { return Ok(query.reply_without_records(RCODE::NoError)) };
     let needs_check = {
@@ -93,7 +97,7 @@ async fn answer_address(session: &Session, query: &Query<'_>) -> io::Result<Vec<
 }
 
 /// Returns the response of the site's DNS, or nothing if it has no such record or the user may use no such service.
-async fn query_site(session: &Session, name: &str, record_type: RecordType) -> io::Result<Vec<u8>> {
+async fn query_site(session: &DeviceContext, name: &str, record_type: RecordType) -> io::Result<Vec<u8>> {
     let (client, mut response) = (session.gateway.client(), Vec::new());
     let query = client.get_directory().create_record_query(name, record_type, &client.get_groups());
     if let Some((service, destination)) = query {

@@ -1,4 +1,5 @@
-//! The helper's server, which the computer's resolver asks. Only the network's names depend on the client.
+//! The server that the computer's resolver asks. The helper and the client both serve its sockets, so other names than the
+//! network's resolve while either is stopped.
 
 use std::{
     io,

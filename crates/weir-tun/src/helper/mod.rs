@@ -24,7 +24,7 @@ use weir_directory::Destination;
 
 pub use self::resolver::restore_resolver;
 use self::{
-    program::run_ip,
+    program::{run_ip, run_program},
     resolver::{LOOPBACK_SERVER, ResolverState},
     routes::{RouteMonitor, RouteTable},
 };
@@ -64,6 +64,7 @@ pub async fn serve_helper(options: HelperOptions, stop: impl Future<Output = ()>
         _ => error,
     })?;
     restore_resolver()?;
+    abort_orphaned_connections(options.pool).await;
     tracing::info!(event = "tun_helper_started", user_id = options.user_id, pool = %options.pool);
     let serve_clients = async {
         loop {
@@ -80,6 +81,17 @@ pub async fn serve_helper(options: HelperOptions, stop: impl Future<Output = ()>
     result.and(restore_resolver())
 }
 
+/// Aborts the connections through a device that has gone. If its helper and client were both killed, nothing reset them.
+pub async fn abort_orphaned_connections(pool: Pool) {
+    for address in [false, true].map(|is_ipv6| pool.get_address(Side::Application, is_ipv6)) {
+        if std::net::UdpSocket::bind((address, 0)).is_err_and(|error| error.kind() == io::ErrorKind::AddrNotAvailable)
+            && let Err(error) = run_program("ss", &["--kill", "--tcp", "-n", "src", &format!("[{address}]")], "").await
+        {
+            tracing::warn!(event = "tun_failed", %error);
+        }
+    }
+}
+
 /// A second client waits in the listener's backlog until the first has ended.
 async fn accept_client(listener: &UnixListener, options: HelperOptions) -> io::Result<UnixStream> {
     loop {
@@ -94,11 +106,14 @@ async fn accept_client(listener: &UnixListener, options: HelperOptions) -> io::R
 async fn serve_client(socket: UnixStream, HelperOptions { user_id, pool }: HelperOptions) -> io::Result<()> {
     let (router, mut dns_servers) = (Arc::<Router>::default(), JoinSet::new());
     let add_dns_sockets = |descriptor| {
+        let mut sockets = bind_dns_sockets(CLIENT_SERVER.into())?;
         for address in [pool.get_address(Side::Application, false), LOOPBACK_SERVER.into()] {
-            let mut sockets = bind_dns_sockets(address)?.into_iter();
-            sockets.try_for_each(|socket| dns::start_server(&mut dns_servers, &router, pool, socket))?;
+            for socket in bind_dns_sockets(address)? {
+                dns::start_server(&mut dns_servers, &router, pool, socket.try_clone()?)?;
+                sockets.push(socket);
+            }
         }
-        Ok((descriptor, bind_dns_sockets(CLIENT_SERVER.into())?))
+        Ok((descriptor, sockets))
     };
     let (descriptor, dns_sockets) = match create_device(pool).await.and_then(add_dns_sockets) {
         Ok(result) => result,

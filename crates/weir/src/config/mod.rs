@@ -236,7 +236,7 @@ fn describe_syntax_error(text: &str, error: &toml::de::Error) -> anyhow::Error {
     let line = text.lines().nth(line_index).and_then(|line| line.split('\r').next()).unwrap_or_default().trim();
     // A URL's password is followed by `@`.
     let line = if line.contains('@') { line.split('=').next().unwrap_or_default().trim_end() } else { line };
-    anyhow!("line {}: {line}: {}", line_index + 1, error.message().trim_end())
+    anyhow!("line {}: {line}: {}", line_index + 1, weir_settings::syntax::describe_toml_error(text, error))
 }
 
 fn get_project_directories() -> Option<ProjectDirs> {

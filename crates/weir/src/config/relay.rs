@@ -72,11 +72,11 @@ impl Default for RelaySettings {
 }
 
 impl RelaySettings {
-    /// The default leaves half of the CPUs to TLS handshakes and the kernel. Workers divide `bandwidth_limit` equally,
-    /// and each has its own links, so there are no more than the limit needs.
+    /// Workers share a thread until they need their own, so by default each CPU has one. They divide `bandwidth_limit`
+    /// equally, and each has its own links, so there are no more than the limit needs.
     pub(super) fn count_workers(&self, cpu_count: usize) -> u8 {
         let needed_count = self.bandwidth_limit.map_or(u64::MAX, |limit| limit.div_ceil(BYTES_PER_SECOND_PER_WORKER));
-        let default_count = (cpu_count as u64 / 2).min(needed_count).clamp(1, MAX_DEFAULT_WORKER_COUNT);
+        let default_count = (cpu_count as u64).min(needed_count).clamp(1, MAX_DEFAULT_WORKER_COUNT);
         if self.workers > 0 { self.workers as u8 } else { default_count as u8 }
     }
 

@@ -120,7 +120,7 @@ fn loads_a_windows_file_with_paths_relative_to_it() {
 fn default_worker_count_follows_the_cpus_and_the_bandwidth_limit() {
     for (settings, cpu_count, expected_count) in [
         ("", 1, 1),
-        ("", 4, 2),
+        ("", 4, 4),
         ("", 64, 8),
         ("bandwidth_limit = '100MB/s'", 64, 1),
         ("bandwidth_limit = '300MB/s'", 64, 3),

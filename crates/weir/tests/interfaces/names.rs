@@ -326,3 +326,85 @@ fn status_summarizes_many_services() {
     assert!(status.starts_with("client-0: connected") && status.lines().count() < 24, "{status}");
     assert!(read_status(&["--all"]).contains("service-1196.weir"));
 }
+
+/// Gives `app` a wildcard and a subnet, and moves `other`, with hosts inside and outside those, to the group `payroll`.
+fn restrict_other_service(fixture: &Fixture) {
+    let path = &fixture.network.topology;
+    let mut topology: toml::Table = fs::read_to_string(path).unwrap().parse().unwrap();
+    topology["groups"].as_array_mut().unwrap().push("payroll".into());
+    let policies = [
+        toml::toml! { groups = ["technicians"] services = ["app"] },
+        toml::toml! { groups = ["payroll"] services = ["other"] },
+    ];
+    topology["policy"] = Vec::from(policies).into();
+    fs::write(path, topology.to_string()).unwrap();
+    publish_topology(fixture, |services| {
+        let app_hosts = ["*.corp.example:80", "10.0.0.0/8:80"].as_slice();
+        let other_hosts = ["pay.corp.example:80", "pay.example:80", "10.1.0.0/20:80", "172.16.0.0/12:80"].as_slice();
+        for (name, hosts) in [("app", app_hosts), ("other", other_hosts)] {
+            let service = services.iter_mut().find(|it| it["name"].as_str() == Some(name)).unwrap();
+            service.as_table_mut().unwrap().insert("hosts".into(), hosts.to_vec().into());
+        }
+    });
+}
+
+fn list_saved_services(fixture: &Fixture) -> Vec<String> {
+    let state_directory = weir_directory::StateDirectory::new(fixture.client.config.with_file_name("state"));
+    let directory =
+        state_directory.load_directory(&state_directory.load_identity().unwrap().unwrap()).unwrap().unwrap();
+    directory.contents().services.iter().map(|(name, _)| name.to_string()).collect()
+}
+
+#[test]
+fn service_of_another_group_is_denied_by_every_name_and_is_neither_saved_nor_routed() {
+    let fixture = Fixture::start(&[]);
+    let client = &fixture.client;
+    restrict_other_service(&fixture);
+    let read_pac_file =
+        || read_response(&mut send_request(client.http, "GET /proxy.pac HTTP/1.1\r\nHost: localhost\r\n\r\n")).1;
+    let pac_file = read_pac_file();
+    assert!(pac_file.contains("*.corp.example") && !pac_file.contains("pay."), "{pac_file}");
+    fixture.network.get_node("controller-0").kill();
+    for host in ["pay.corp.example", "pay.example", "10.1.2.3", "172.17.0.1", "other.weir", "other"] {
+        // A new client has the result of no earlier lookup.
+        let runtime = tokio::runtime::Runtime::new().unwrap();
+        let error = runtime.block_on(async {
+            let library_client = fixture.start_library_client().await;
+            library_client.fetch_directory().await.unwrap();
+            library_client.connect(&format!("{host}:80")).await.err().unwrap().to_string()
+        });
+        assert_eq!(error, weir_endpoint::StreamError::from(weir_endpoint::Reason::Denied).to_string(), "{host}");
+        let (status, page) =
+            read_response(&mut send_request(client.http, format!("CONNECT {host}:80 HTTP/1.1\r\n\r\n")));
+        assert!(status == 403 && page.contains("payroll"), "{host}: {status} {page}");
+    }
+    for host in ["missing.weir", "missing.example", &format!("{}example", "a.".repeat(60))] {
+        assert_eq!(connect_socks(client.socks, host, 80).err(), Some(4), "{host}");
+    }
+    assert!(read_error(&mut client.create_command(&["connect", "pay.example", "81"])).contains("only on port 80"));
+    assert!(fixture.app.try_accept_connection().or(fixture.other.try_accept_connection()).is_none());
+    assert_eq!(read_pac_file(), pac_file);
+    wait_until("the client has saved only its service", || list_saved_services(&fixture) == ["app"]);
+}
+
+#[test]
+fn services_of_a_client_follow_its_groups_at_the_first_attempt() {
+    let fixture = Fixture::start(&[]);
+    let socks = fixture.client.socks;
+    restrict_other_service(&fixture);
+    fixture.client.get_status();
+    wait_until("the client has saved only its service", || list_saved_services(&fixture) == ["app"]);
+    for (group, host, service, server) in
+        [("payroll", "pay.corp.example", "other", &fixture.other), ("technicians", "app.weir", "app", &fixture.app)]
+    {
+        fixture.network.run_admin(&["set-groups", "client-0", group]);
+        let version = fixture.network.get_node("controller-0").read_metric("weir_controller_directory_version");
+        for role in ["relay", "connector"] {
+            let has_version = |node: &Node| node.read_metric(&format!("weir_{role}_directory_version")) >= version;
+            wait_until("all have the directory", || fixture.network.select_nodes(role).into_iter().all(has_version));
+        }
+        let _application = connect_socks(socks, host, 80).unwrap();
+        server.accept_connection();
+        wait_until("the client has saved only its service", || list_saved_services(&fixture) == [service]);
+    }
+}

@@ -22,7 +22,8 @@ fn forwards_change_by_command_and_by_reload_while_streams_continue() {
     read_output(&mut create_command(&["remove", "App"]));
     assert!(connect_tcp(old_address).is_err());
     let output = read_output(&mut create_command(&["add", "other", &old_address.port().to_string()]));
-    assert_eq!(output, format!("{old_address} leads to other.\n"));
+    let replaced_address = client.forwards["other"];
+    assert_eq!(output, format!("{old_address} leads to other.\nIt replaces the forward on {replaced_address}.\n"));
     let _stream = (connect_tcp(old_address).unwrap(), fixture.other.accept_connection());
     let edited_text = fs::read_to_string(&client.config).unwrap();
 

@@ -200,6 +200,45 @@ fn pac_file_of_the_desktop_or_the_environment_selects_the_proxy() {
 }
 
 #[test]
+fn pac_script_that_cannot_be_interrupted_neither_blocks_dials_nor_stays_in_the_client() {
+    require_lab!();
+    let deployment = start_deployment(3);
+    let squid = Squid::start(&deployment, "http_port 3128\nhttp_access allow all");
+    let mut client = deployment.create_client("laptop", AddressFamilies::Ipv4);
+    squid.confine_node(&mut client, "");
+    let path = client.directory().join("proxy.pac");
+    client.add_settings(&format!("dialer.pac_url = '{}'", path.display()));
+    write_pac_file(&client, squid.address);
+    deployment.enroll_node(&client);
+    fs::write(path, "function FindProxyForURL() { Array.prototype.reverse.call({ length: 2 ** 52 }); }").unwrap();
+    // The proxy of the environment serves after the timeout.
+    client.start();
+    open_echo_stream(&client);
+
+    client.environment.clear();
+    client.start();
+    let mut process_ids = std::collections::HashSet::new();
+    thread::scope(|scope| {
+        let doctor = scope.spawn(|| client.read_json(&["doctor"]));
+        while !doctor.is_finished() {
+            let tasks = fs::read_dir(format!("/proc/{}/task", client.pid)).unwrap().flatten();
+            let children = tasks.filter_map(|task| fs::read_to_string(task.path().join("children")).ok());
+            let is_script =
+                |id: &&str| fs::read(format!("/proc/{id}/cmdline")).is_ok_and(|it| it.ends_with(b"run-pac\0"));
+            process_ids.extend(children.collect::<String>().split(' ').filter(is_script).map(str::to_owned));
+            thread::sleep(Duration::from_millis(50));
+        }
+        let diagnosis = doctor.join().unwrap();
+        assert!(diagnosis["message"].as_str().unwrap().contains("has run for more than 2 s"), "{diagnosis}");
+    });
+    assert!(!process_ids.is_empty());
+    client.send_signal(Signal::KILL);
+    wait_until("each script's process has ended", || {
+        process_ids.iter().all(|id| fs::read(format!("/proc/{id}/cmdline")).unwrap_or_default().is_empty())
+    });
+}
+
+#[test]
 fn pac_file_gives_the_password_only_to_its_own_proxy() {
     require_lab!();
     let deployment = start_deployment(3);

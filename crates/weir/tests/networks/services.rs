@@ -179,7 +179,9 @@ fn alias_below_a_wildcard_does_not_reach_an_excluded_address() {
         ports = ['80/udp']
     ";
     add_services(&deployment, services);
-    let (client, site) = (deployment.start_client("laptop"), &deployment.connector);
+    let (mut client, site) = (deployment.start_client("laptop"), &deployment.connector);
+    client.add_settings("client.allow_unverified_udp = true\n");
+    client.start();
     assert_eq!(open_socks(&client, "alias.plant.example", 80).err(), Some(NOT_ALLOWED_CODE));
     for (host, port, expected) in [
         ("alias.plant.example", 5000, "10.20.0.9 5000"),

@@ -22,9 +22,15 @@ pub struct Node {
     pub metrics: SocketAddr,
 }
 
+/// After SIGSTOP it waits until every thread has stopped. One that still ran could take input that is meant for later.
 #[track_caller]
 pub fn send_signal(pid: u32, signal: Signal) {
     kill_process(Pid::from_raw(pid.try_into().unwrap()).unwrap(), signal).unwrap();
+    if signal == Signal::STOP {
+        let tasks = || fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten();
+        let statuses = || tasks().filter_map(|task| fs::read_to_string(task.path().join("status")).ok());
+        wait_until("the process stops", || statuses().all(|status| status.contains("State:\tT")));
+    }
 }
 
 impl Node {
@@ -85,7 +91,6 @@ impl Node {
     #[track_caller]
     pub fn pause(&self) {
         self.send_signal(Signal::STOP);
-        wait_until("the process stops", || self.read_process_field("State").unwrap().starts_with('T'));
     }
 
     #[track_caller]

@@ -1,7 +1,7 @@
 //! The generator's end of one stream, and its measurements.
 
 use std::collections::VecDeque;
-use std::pin::pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -121,22 +121,22 @@ struct State {
     last_break_at: Option<Instant>,
 }
 
-impl Stream<'_> {
-    /// Returns `None` unless the client is inside this process and has a circuit for the stream.
-    async fn get_ready_path(&self) -> Option<Path> {
-        let (target, plan) = (&self.generator.target, self.plan);
-        let client = target.clients[plan.client_index].get_client().filter(|_| plan.class != StreamClass::Control)?;
-        let service = target.services[plan.service_index].name.parse().ok()?;
-        client.get_ready_path(service, plan.circuit_index.unwrap_or(0) as u64).await
-    }
+/// Returns `None` unless the client is inside this process and has a circuit for the stream.
+async fn get_ready_path(generator: &Generator, plan: &StreamPlan) -> Option<Path> {
+    let target = &generator.target;
+    let client = target.clients[plan.client_index].get_client().filter(|_| plan.class != StreamClass::Control)?;
+    let service = target.services[plan.service_index].name.parse().ok()?;
+    client.get_ready_path(service, plan.circuit_index.unwrap_or(0) as u64).await
+}
 
+impl Stream<'_> {
     async fn build_circuit(&self) -> Result<Outcome, String> {
         let (target, plan) = (&self.generator.target, self.plan);
         let client = target.clients[plan.client_index].get_client().ok_or("open: needs --access library")?;
         let service = target.services[plan.service_index].name.parse().map_err(|_| "open: invalid service name")?;
         client.prepare_circuit(service, plan.circuit_index.unwrap_or(0) as u64);
         let wait_until_ready = async {
-            while self.get_ready_path().await.is_none() {
+            while get_ready_path(self.generator, plan).await.is_none() {
                 sleep(CIRCUIT_POLL_INTERVAL).await;
             }
             Outcome::Finished
@@ -150,11 +150,11 @@ impl Stream<'_> {
             return connect_through_forwarders(&plan.forwarders).await.map_err(|error| format!("open: {error}"));
         }
         let (service, was_ready) =
-            (&generator.target.services[plan.service_index], self.get_ready_path().await.is_some());
+            (&generator.target.services[plan.service_index], get_ready_path(generator, plan).await.is_some());
         let dialer = &generator.target.clients[plan.client_index];
         let transport = dialer.open_stream(service, plan.circuit_index, generator.workload.timeout).await;
         let (transport, open_time) = (transport.map_err(|error| format!("open: {error}"))?, start.elapsed());
-        let route = generator.shard.as_ref().map(|shard| &shard.paths).zip(self.get_ready_path().await);
+        let route = generator.shard.as_ref().map(|shard| &shard.paths).zip(get_ready_path(generator, plan).await);
         let rtts = route.as_ref().and_then(|(paths, path)| paths.get_rtts_ms(path, service.site_index));
         generator.update_second(start, |second| {
             second.opened_count += 1;
@@ -216,6 +216,8 @@ impl Stream<'_> {
         // Limits the first round trip while that holds up the ramp, and later the drain.
         let mut deadline = self.state.permit.as_ref().map(|_| opened_at + workload.timeout);
         let (mut end_at, mut is_ending, mut is_watching) = (None, false, reports.is_some());
+        // It runs beside the stream. A wait for the client's worker would delay later keystrokes, but not a control's.
+        let mut path_query: Option<Pin<Box<_>>> = None;
         loop {
             if (is_ending || self.state.completion_time.is_some()) && self.state.pending.is_empty() {
                 channel.encoder.queue_end();
@@ -232,6 +234,10 @@ impl Stream<'_> {
                     if matches!(kind, Some(ReportKind::Interrupted | ReportKind::Resumed)) {
                         self.state.last_break_at = Some(Instant::now());
                     }
+                }
+                Some((first_index, path)) = async { Some(path_query.as_mut()?.await) } => {
+                    path_query = None;
+                    self.keystrokes.set_path(first_index, path);
                 }
                 () = &mut stop, if end_at.is_none() => end_at = Some(Instant::now() + plan.end_delay),
                 () = &mut timer, if wake_at.is_some() => {
@@ -266,7 +272,11 @@ impl Stream<'_> {
                         if let Some(meter) = &mut self.state.frame_meter {
                             up = meter.record_arrivals(generator, &mut channel.decoder);
                         }
-                        self.record_data(ByteCounts { down, up }, channel.decoder.is_complete).await;
+                        let first_index = self.keystrokes.log.len();
+                        self.record_data(ByteCounts { down, up }, channel.decoder.is_complete);
+                        if path_query.is_none() && self.keystrokes.log.len() > first_index {
+                            path_query = Some(Box::pin(async move { (first_index, get_ready_path(generator, plan).await) }));
+                        }
                         if !is_ending && self.state.pending.is_empty() && self.state.completion_time.is_none() && plan.further_request_count > 0 {
                             self.send_request(&mut channel, Instant::now());
                         }
@@ -301,7 +311,7 @@ impl Stream<'_> {
         }
     }
 
-    async fn record_data(&mut self, mut verified: ByteCounts, has_ended: bool) {
+    fn record_data(&mut self, mut verified: ByteCounts, has_ended: bool) {
         let (generator, plan, now) = (self.generator, self.plan, Instant::now());
         let header = &plan.header;
         let is_all_verified = if header.request_size > 0 {
@@ -316,14 +326,12 @@ impl Stream<'_> {
                 } else if plan.class == StreamClass::Desktop {
                     generator.update_second(scheduled_at, |second| second.screen_update_time.record(now - sent_at));
                 } else {
-                    // Without a path the session is between circuits, so the keystroke used the previous one.
-                    let previous = self.keystrokes.log.last().and_then(|keystroke| keystroke.path.clone());
-                    let path = self.get_ready_path().await.filter(|path| previous.as_deref() != Some(path));
+                    let path = self.keystrokes.log.last().and_then(|keystroke| keystroke.path.clone());
                     self.keystrokes.log.push(Keystroke {
                         scheduled_at,
                         elapsed: now - scheduled_at,
                         round_trip: now - sent_at,
-                        path: path.map(Arc::new).or(previous),
+                        path,
                         is_interrupted: self.state.last_break_at.is_some_and(|it| it + RECOVERY_PERIOD >= scheduled_at),
                     });
                 }
@@ -444,6 +452,13 @@ impl Keystrokes {
     fn schedule_keystroke(&mut self, previous: Instant) -> Option<Instant> {
         self.next_at = Some(previous + self.mean_interval.mul_f64(self.random.sample(Exp1)));
         self.next_at
+    }
+
+    /// Without a `path` the session is between circuits, so the keystrokes from `first_index` on used the previous one.
+    fn set_path(&mut self, first_index: usize, path: Option<Path>) {
+        if let Some(path) = path.filter(|path| self.log[first_index].path.as_deref() != Some(path)).map(Arc::new) {
+            self.log[first_index..].iter_mut().for_each(|keystroke| keystroke.path = Some(path.clone()));
+        }
     }
 
     /// Counts as lost the keystrokes that became due while the stream was closed.

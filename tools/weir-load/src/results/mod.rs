@@ -5,6 +5,7 @@ mod columns;
 mod figures;
 pub(crate) mod series;
 mod summary;
+mod time_use;
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};

@@ -11,6 +11,7 @@ use serde_json::{Value, json};
 use super::attribution::{Attribution, Injection};
 use super::figures::evaluate_figure;
 use super::series::{NodeSeries, list_statistics};
+use super::time_use::{Host, TimeUse};
 use super::{Evaluation, HostResults};
 use crate::check::{Violation, ViolationKind, check_history};
 use crate::measurements::{Measurements, Window};
@@ -64,6 +65,9 @@ pub struct ReportOptions {
     /// Also print every sampled value of each node
     #[arg(long)]
     nodes: bool,
+    /// Also print when the hosts finished each phase and fault, and how they spent their CPU time
+    #[arg(long)]
+    time_use: bool,
 }
 
 fn parse_window(text: &str) -> Result<Window> {
@@ -78,10 +82,12 @@ fn parse_window(text: &str) -> Result<Window> {
 pub fn report_results(options: &ReportOptions) -> Result<(Value, bool)> {
     let (mut generators, mut records, mut logs, mut missing_reports) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
     let (mut nodes, mut evaluation, mut hosts) = (Nodes::new(), Evaluation::default(), BTreeMap::new());
+    let mut timed_hosts = Vec::new();
     for path in &options.files {
         let results = HostResults::load(path).with_context(|| format!("cannot load {}", path.display()))?;
         let host = path.file_stem().unwrap_or_default().to_string_lossy();
         hosts.insert(host.to_string(), summarize_host(&results));
+        timed_hosts.extend(options.time_use.then(|| Host::new(&host, &results, logs.len())).transpose()?);
         generators.extend(results.generators);
         records.extend(results.histories.iter().flat_map(|history| history.unpack_records()));
         logs.extend(results.logs.iter().map(|log| log.unpack_log()));
@@ -143,6 +149,11 @@ pub fn report_results(options: &ReportOptions) -> Result<(Value, bool)> {
             "traffic": summarize_window(start as usize..end.ceil() as usize),
         }));
     }
+    for host in &mut timed_hosts {
+        host.reports = attribution.attribute_events(&logs[host.log_indices.clone()], &fault_times).0;
+    }
+    let peak = fleet.loaded.start..fault_times.first().map_or(fleet.loaded.end, |&time| time as usize);
+    let time_use = TimeUse { hosts: &timed_hosts, nodes: &nodes };
     let second_count = fleet.seconds.len();
     let periodic = options.every.map(usize::from).into_iter();
     let periodic =
@@ -185,6 +196,7 @@ pub fn report_results(options: &ReportOptions) -> Result<(Value, bool)> {
         "nodes_over_limit": over_limit,
         "roles": summarize_roles(&nodes),
         "nodes": options.nodes.then(|| summarize_nodes(&nodes)),
+        "time_use": options.time_use.then(|| time_use.summarize_run(peak, &fault_times, fleet.loaded.end)),
     });
     if !has_scenario {
         return Ok((report, is_clean));

@@ -112,6 +112,30 @@ fn video_passes_a_download_of_its_own_session() -> TestResult {
     Ok(())
 }
 
+/// A slow start alone would leave the writes about 2 s behind.
+#[test]
+fn writers_that_start_together_on_an_idle_long_link_catch_up() -> TestResult {
+    for (seed, (stream_count, size, is_upload)) in (0..).zip([(30, 200, false), (30, 200, true), (60, 40, true)]) {
+        let (mut simulation, client) = start_simulation(create_topology(6), seed)?;
+        (simulation.expectation, simulation.steps_per_conservation_check) = (Expectation::Safety, 1000);
+        simulation.update_port(client, |_| "rate=10 delay=300 queue=1000".parse().unwrap());
+        // The restart leaves no link that has seen a shorter path.
+        [Fault::Crash(client), Fault::Recover(client)].into_iter().try_for_each(|it| simulation.inject_fault(it))?;
+        simulation.add_stream(StreamPlan::keystrokes(client, 0, seconds(1000), 2));
+        simulation.run_for(seconds(40))?;
+        let plan = plan_writes(client, size, millis(20), is_upload);
+        let add_writer = |index| {
+            simulation.add_stream(StreamPlan { start_delay: millis(20) * index / stream_count, ..plan.clone() })
+        };
+        let writers: Vec<_> = (0..stream_count).map(add_writer).collect();
+        // Each has then made about 330 writes, of which 17 are in transit.
+        simulation.run_for(seconds(8))?;
+        let write_count = writers.iter().map(|&it| simulation.get_stream(it).count_read_bytes() / size).min().unwrap();
+        assert!(write_count > 280, "write_count = {write_count} with seed {seed}");
+    }
+    Ok(())
+}
+
 #[test]
 fn data_that_is_sent_with_many_opens_is_paced() -> TestResult {
     for seed in 1..=8 {

@@ -47,11 +47,31 @@ fn scenarios_that_once_lost_a_stream_among_three_relays_lose_none() -> TestResul
     seeds.into_iter().try_for_each(|seed| assert_absent(KnownIssue::LossAmongThreeRelays, seed, None))
 }
 
+/// The client's `idle_circuit_timeout` of 2 s expires while a degraded relay holds the last stream's `End`.
+#[test]
+fn an_idle_session_is_not_removed_while_an_end_is_in_transit() -> TestResult {
+    assert_absent(KnownIssue::LossAmongThreeRelays, 910005926, None)
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     let results: Vec<_> = (0..8).map(run_seed).collect();
     assert_eq!(results, (0..8).map(run_seed).collect::<Vec<_>>());
     assert_ne!(results[0], results[2]);
+}
+
+/// The client's only link has a late pong as its last, and then its proxy refuses connections for 94 s.
+#[test]
+fn an_overload_before_a_proxy_outage_delays_no_dial_after_it() -> TestResult {
+    run_scenario(910005815, None, false)?;
+    Ok(())
+}
+
+/// All three relays refuse the overloaded client's connections for 25 s.
+#[test]
+fn an_overload_before_a_crash_of_all_relays_delays_no_dial_after_it() -> TestResult {
+    run_scenario(910093885, None, false)?;
+    Ok(())
 }
 
 #[test]
@@ -114,17 +134,31 @@ mod known_issues {
         assert_failing_seeds(seeds.to_vec(), expected_seeds.to_vec(), &format!("shows {issue:?}"), check);
     }
 
-    /// Delays behind a degraded relay among three, outside their classes. `journal/bugs/failover-119.md` has the open one.
+    /// Delays behind a degraded relay among three, outside their classes.
     #[test]
     fn no_degraded_relay_among_three_fails_a_run() {
         let seeds = [19610, 530071986, 560000590, 560002092, 560017596];
-        assert_seeds_outside_classes(&seeds, &[19610], "waited for data for more than 5 s, by 10.");
+        assert_seeds_outside_classes(&seeds, &[], "waited for data for more than 5 s");
     }
 
     #[test]
     fn no_random_scenario_fails_outside_the_known_classes() {
         let seeds = [700040292, 700052862, 700090445, 700136302, 700144730, 700158766, 700160966, 700176142, 700192602];
         assert_seeds_outside_classes(&seeds, &[], "for more than 5 s");
+    }
+
+    /// See `journal/bugs/late-break-report.md`.
+    #[test]
+    fn lost_credit_frames_delay_no_break_report() {
+        let seeds = [910080463, 910087951];
+        assert_seeds_outside_classes(&seeds, &seeds, "Client: no report of the far end's break");
+    }
+
+    /// See `journal/bugs/stuck-upload.md`.
+    #[test]
+    fn no_upload_is_stuck_behind_a_pacer_under_500_bytes_per_second() {
+        let seeds = [910107055, 910145197];
+        assert_seeds_outside_classes(&seeds, &[], "stuck for");
     }
 
     #[test]
@@ -137,7 +171,7 @@ mod known_issues {
     fn no_delay_on_a_long_path_fails_a_run() {
         assert_seeds_outside_classes(
             &[540012320, 540013934, 550044060, 550059076, 550061696],
-            &[540013934],
+            &[],
             "for more than 5 s",
         );
     }
@@ -161,7 +195,7 @@ mod known_issues {
     #[test]
     fn a_stream_among_three_relays_resumes_within_5_seconds() {
         let seeds = [42318, 123130, 83000610, 520012030, 530032276, 540036432];
-        assert_seeds_in_class(KnownIssue::DelayAmongThreeRelays, &seeds, &[123130]);
+        assert_seeds_in_class(KnownIssue::DelayAmongThreeRelays, &seeds, &[42318, 123130, 530032276]);
     }
 
     #[test]

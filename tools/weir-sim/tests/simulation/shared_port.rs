@@ -13,9 +13,12 @@ const MEASURED_TIME: Duration = seconds(20);
 struct Shares {
     /// The slowest transfer over the mean.
     fairness: f64,
+    /// Payload, and all IP bytes, over the capacity.
+    goodput: f64,
     utilization: f64,
     keystroke_p99: Duration,
     interruption_count: usize,
+    move_count: u64,
 }
 
 /// The connector has two workers and 24 links.
@@ -55,11 +58,15 @@ fn measure_shares(simulation: &mut Simulation, is_upload: bool, location: LinkLo
     let mut latencies = simulation.get_stream(keystrokes[0]).latency_micros.clone();
     keystrokes[1..].iter().for_each(|&handle| latencies += &simulation.get_stream(handle).latency_micros);
     Ok(Shares {
+        goodput: counts.clone().sum::<f64>() / capacity,
         fairness: counts.clone().fold(f64::INFINITY, f64::min) * clients.len() as f64 / counts.sum::<f64>(),
         utilization: (simulation.get_link_statistics(location).byte_count - start_statistics.byte_count) as f64
             / capacity,
         keystroke_p99: Duration::from_micros(latencies.value_at_quantile(0.99)),
         interruption_count: count_interruptions(simulation),
+        move_count: (clients.iter().filter_map(|&client| simulation.get_client(client)))
+            .flat_map(|client| client.collect_subflow_statistics().move_counts.into_values())
+            .sum(),
     })
 }
 
@@ -127,6 +134,43 @@ fn many_uploaders_on_small_relays_interrupt_no_stream() -> TestResult {
     })
 }
 
+fn measure_router(link: &str, client_count: usize, is_upload: bool, seed: u64) -> Result<Shares, Failure> {
+    let (mut simulation, gateway) = start_simulation(create_site(client_count), seed)?;
+    simulation.update_port(gateway, |_| link.parse().unwrap());
+    simulation.share_port(gateway, &simulation.topology().select_hosts(Role::Client));
+    let location = if is_upload { LinkLocation::Uplink(gateway) } else { LinkLocation::Downlink(gateway) };
+    measure_shares(&mut simulation, is_upload, location)
+}
+
+#[test]
+fn downloads_behind_one_router_use_most_of_its_rate() -> TestResult {
+    let shares = measure_router("rate=2 delay=5 queue=200", 20, false, 1)?;
+    // Each client whose first flight keeps it silent counts four times.
+    assert!(shares.interruption_count <= 12 && shares.goodput > 0.6, "{shares:?}");
+    Ok(())
+}
+
+#[test]
+fn uploads_behind_one_router_use_most_of_its_rate_and_lose_few_keystrokes() -> TestResult {
+    let shares = measure_router("rate=2 delay=5 queue=200", 20, true, 1)?;
+    assert!(shares.goodput > 0.6 && shares.keystroke_p99 < millis(500), "{shares:?}");
+    Ok(())
+}
+
+#[test]
+fn copies_end_with_the_overflow_that_started_them() -> TestResult {
+    let shares = measure_site("rate=2 delay=5 queue=200", false, 1)?;
+    assert!(shares.goodput > 0.55, "{shares:?}");
+    Ok(())
+}
+
+#[test]
+fn uploads_at_a_small_share_of_a_site_do_not_move() -> TestResult {
+    let shares = measure_site("rate=2 delay=5 queue=200", true, 1)?;
+    assert!(shares.move_count < 15 && shares.interruption_count == 0, "{shares:?}");
+    Ok(())
+}
+
 /// Open bugs. Each test is expected to fail.
 mod known_issues {
     use super::*;
@@ -134,10 +178,16 @@ mod known_issues {
     #[test]
     #[should_panic(expected = "streams were interrupted")]
     fn clients_behind_one_router_do_not_interrupt_each_other() {
-        let (mut simulation, gateway) = start_simulation(create_site(20), 1).unwrap();
-        simulation.update_port(gateway, |_| "rate=2 delay=5 queue=200".parse().unwrap());
-        simulation.share_port(gateway, &simulation.topology().select_hosts(Role::Client));
-        let shares = measure_shares(&mut simulation, false, LinkLocation::Downlink(gateway)).unwrap();
+        let measure = |is_upload| measure_router("rate=2 delay=5 queue=200", 20, is_upload, 1).unwrap();
+        for shares in [false, true].into_iter().map(measure) {
+            assert!(shares.interruption_count == 0, "streams were interrupted: {shares:?}");
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "streams were interrupted")]
+    fn clients_behind_a_router_with_a_short_queue_do_not_interrupt_each_other() {
+        let shares = measure_router("rate=2 delay=5 queue=60", 20, false, 1).unwrap();
         assert!(shares.interruption_count == 0, "streams were interrupted: {shares:?}");
     }
 }

@@ -201,3 +201,38 @@ fn a_client_without_free_descriptors_resumes_its_streams() -> TestResult {
     assert!(failures.is_empty(), "socket limits and faults: {failures:?}");
     Ok(())
 }
+
+/// Thousands of clients can share the queue, so what each sends in response to it decides whether it ever drains.
+#[test]
+fn a_queue_of_seconds_before_all_links_causes_few_dials() -> TestResult {
+    let mut results = Vec::new();
+    for (seed, delay) in (0..).zip([3, 4, 5, 6, 3, 4, 5, 6].map(seconds)) {
+        let (mut simulation, client) = start_simulation(create_topology(16), seed)?;
+        simulation.expectation = Expectation::Safety;
+        let handle = simulation.add_stream(StreamPlan::keystrokes(client, 0, seconds(2), 70));
+        let measure_traffic = |simulation: &mut Simulation| {
+            simulation.run_for(seconds(20))?;
+            let (start_counts, mut socket_count) = (simulation.get_byte_counts(client), 0);
+            for _ in 0..40 {
+                simulation.run_for(seconds(1))?;
+                socket_count = simulation.count_sockets(client).max(socket_count);
+            }
+            let counts = simulation.get_byte_counts(client);
+            Ok::<_, Failure>((counts.0 + counts.1 - start_counts.0 - start_counts.1, socket_count))
+        };
+        let (usual_byte_count, _) = measure_traffic(&mut simulation)?;
+        simulation.inject_fault(Fault::Degrade(client, Degradation::Delay(delay)))?;
+        simulation.inject_fault(Fault::Degrade(client, Degradation::Loss { percent: 20 }))?;
+        let (byte_count, socket_count) = measure_traffic(&mut simulation)?;
+        results.push((delay, byte_count as f64 / usual_byte_count as f64, socket_count));
+        simulation.inject_fault(Fault::Recover(client))?;
+        simulation.run_until_closed(seconds(60))?;
+        assert!(simulation.get_stream(handle).is_complete(), "{delay:?}");
+    }
+    println!("{results:?}");
+    assert!(
+        results.iter().all(|&(_, traffic_ratio, socket_count)| traffic_ratio <= 3.0 && socket_count <= 8),
+        "{results:?}"
+    );
+    Ok(())
+}

@@ -12,7 +12,7 @@ use weir_enrollment::get_unix_seconds;
 
 use super::{
     route::{Parameters, Route},
-    session::Session,
+    session::ConsoleSession,
 };
 use crate::{fleet::format_variant, identities::format_time};
 
@@ -65,7 +65,7 @@ impl Page {
         Self::new(Route::Unknown, title.trim_end_matches('.'), body).with_status(status)
     }
 
-    pub fn render_document(&self, session: Option<&Session>) -> Html {
+    pub fn render_document(&self, session: Option<&ConsoleSession>) -> Html {
         let brand = html! { img src=(ICON_URL) alt="" width="26" height="26"; "Weir" };
         html! {
             (DOCTYPE)
@@ -93,7 +93,7 @@ impl Page {
         }
     }
 
-    fn render_navigation(&self, session: &Session) -> Html {
+    fn render_navigation(&self, session: &ConsoleSession) -> Html {
         html! {
             form role="search" action=(Route::Search.format_path()) {
                 input type="search" name="q" accesskey="/" aria-label="Find a person, service, relay or site"

@@ -21,7 +21,7 @@ use self::{
     html::{CONTENT_SECURITY_POLICY, Page},
     pages::View,
     route::{HOME_PATH, Parameters, Route},
-    session::Session,
+    session::ConsoleSession,
 };
 use super::api_token::ApiToken;
 use crate::{controller::Controller, error::Error, http_connection::Request};
@@ -70,7 +70,7 @@ impl Controller {
         &self,
         request: Request,
         transport: Transport,
-        session: &mut Option<Session>,
+        session: &mut Option<ConsoleSession>,
         record_authentication: impl FnOnce(),
     ) -> Result<Reply, Error> {
         if transport == Transport::Https && self.config.certificate_file.is_none() {
@@ -164,7 +164,7 @@ fn describe_error(error: Error) -> Page {
     Page::from_message(status, &html::format_sentence(&refusal.to_string()))
 }
 
-fn create_response(reply: Reply, session: Option<&Session>) -> Response<Bytes> {
+fn create_response(reply: Reply, session: Option<&ConsoleSession>) -> Response<Bytes> {
     let mut headers: Vec<(HeaderName, String)> = vec![
         (header::CACHE_CONTROL, "no-store".into()),
         (header::CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY.clone()),

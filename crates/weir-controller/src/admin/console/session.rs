@@ -25,7 +25,7 @@ use crate::{
 
 const SESSION_LIFETIME: Duration = Duration::from_secs(12 * 3600);
 
-pub(super) struct Session {
+pub(super) struct ConsoleSession {
     pub token: ApiToken,
     pub role: AdminRole,
     /// Each form repeats it. Another site cannot read it.
@@ -33,7 +33,7 @@ pub(super) struct Session {
     id: String,
 }
 
-impl Session {
+impl ConsoleSession {
     pub fn has_form_key(&self, key: &str) -> bool {
         verify_slices_are_equal(self.form_key.as_bytes(), key.as_bytes()).is_ok()
     }
@@ -106,7 +106,7 @@ impl Controller {
         &self,
         headers: &HeaderMap,
         transport: Transport,
-    ) -> Result<Option<Session>, Error> {
+    ) -> Result<Option<ConsoleSession>, Error> {
         let pairs = headers.get_all(COOKIE).into_iter().flat_map(|value| value.as_bytes().split(|byte| *byte == b';'));
         let mut pairs = pairs.filter_map(|pair| str::from_utf8(pair).ok()?.trim().split_once('='));
         let Some((_, cookie)) = pairs.find(|(name, _)| *name == transport.get_cookie_name()) else { return Ok(None) };
@@ -121,11 +121,11 @@ impl Controller {
         let mut connection = self.access.acquire_connection(&self.database).await?;
         let row = query.bind(&id).bind(get_unix_seconds() as i64).fetch_optional(&mut *connection).await;
         let row = self.access.track_failure(row.map_err(Error::from))?;
-        Ok(row.map(|_| Session { token, role, form_key: compute_hash("form", cookie), id }))
+        Ok(row.map(|_| ConsoleSession { token, role, form_key: compute_hash("form", cookie), id }))
     }
 
     /// Returns the value of `Set-Cookie`.
-    pub(super) async fn end_session(&self, session: &Session, transport: Transport) -> Result<String, Error> {
+    pub(super) async fn end_session(&self, session: &ConsoleSession, transport: Transport) -> Result<String, Error> {
         let _turn = self.access.write_lock.lock().await;
         let mut connection = self.access.acquire_connection(&self.database).await?;
         sqlx::query("DELETE FROM console_sessions WHERE id = $1").bind(&session.id).execute(&mut *connection).await?;

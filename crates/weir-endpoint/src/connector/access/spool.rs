@@ -1,12 +1,13 @@
 //! The batches that no controller has confirmed, one in each file. Every call blocks.
 //!
 //! A file never changes: a small one grows by being written under a new name. So during an upgrade either process may
-//! send and delete any file without a lock.
+//! send and delete any file without a lock. Its last four bytes are the CRC-32 of the others.
 
-use std::{fs, io, path::PathBuf, vec};
+use std::{collections::HashMap, fs, io, path::PathBuf, vec};
 
 use parking_lot::Mutex;
 use weir_directory::{
+    Name,
     access::{AccessBatch, AccessEntry, UnixMilliseconds},
     write_private_file,
 };
@@ -16,6 +17,8 @@ const EXTENSION: &str = "batch";
 const MIN_FILE_LENGTH: usize = 256;
 /// The most entries in a file, and the number from which a request gets no further file.
 const MAX_BATCH_LENGTH: usize = 8192;
+/// Users' shares apply once the files exceed this fraction of the limit.
+const BACKLOG_DIVISOR: u64 = 16;
 
 pub(super) struct Spool {
     directory: PathBuf,
@@ -23,6 +26,7 @@ pub(super) struct Spool {
     writer: Mutex<Writer>,
 }
 
+#[derive(Default)]
 struct Writer {
     /// The newest batch, without the entries that are in full files or have been delivered.
     batch: AccessBatch,
@@ -32,6 +36,11 @@ struct Writer {
     /// Of all files at the last listing, and those that this process has written since.
     size: u64,
     is_dropping: bool,
+    /// The bytes of each user's entries since the backlog began.
+    user_sizes: HashMap<Name, u64>,
+    /// The entries beyond a share that have no sequence numbers yet, and the time of the first. They get theirs once in
+    /// each [`AccessBatch::MAX_INTERVAL_MS`], so that a flood makes few files and gaps.
+    excess: Option<(u64, UnixMilliseconds)>,
 }
 
 impl Writer {
@@ -40,12 +49,34 @@ impl Writer {
         self.batch.first_sequence = self.batch.get_end_sequence() + skipped_count;
         (self.batch.entries, self.path) = (Vec::new(), None);
     }
+
+    /// Drops the entries of each user who has filled more of the spool than is free. One user thus gets half of it.
+    fn drop_excess(&mut self, entries: &mut Vec<AccessEntry>, max_size: u64) {
+        if self.size < max_size / BACKLOG_DIVISOR {
+            self.user_sizes = HashMap::new();
+        } else if self.size < max_size {
+            let is_excess = |entry: &mut AccessEntry| {
+                self.user_sizes.get(&entry.accessor.user).is_some_and(|&size| size > max_size - self.size)
+            };
+            for AccessEntry { recorded_at, accessor, .. } in entries.extract_if(.., is_excess) {
+                let (count, _) = self.excess.get_or_insert_with(|| {
+                    tracing::error!(event = "access_entries_dropped", error = "the user exceeds a share of the spool", user = %accessor.user);
+                    (0, recorded_at)
+                });
+                *count += 1;
+            }
+            for entry in entries {
+                *self.user_sizes.entry(entry.accessor.user.clone()).or_default() +=
+                    weir_directory::encode(entry).len() as u64;
+            }
+        }
+    }
 }
 
 impl Spool {
     pub fn new(directory: PathBuf, process: u64, max_size: u64) -> Self {
         let batch = AccessBatch { process, ..AccessBatch::default() };
-        let writer = Writer { batch, path: None, file_count: 0, size: 0, is_dropping: false };
+        let writer = Writer { batch, ..Writer::default() };
         Self { directory, max_size, writer: Mutex::new(writer) }
     }
 
@@ -56,7 +87,8 @@ impl Spool {
         take_entries: impl FnOnce() -> (Vec<AccessEntry>, u64, UnixMilliseconds),
     ) {
         let writer = &mut *self.writer.lock();
-        let (entries, dropped_count, now) = take_entries();
+        let (mut entries, dropped_count, now) = take_entries();
+        writer.drop_excess(&mut entries, self.max_size);
         let is_due = is_final || now.abs_diff(writer.batch.complete_until) >= AccessBatch::MAX_INTERVAL_MS;
         for chunk in entries.chunks(MAX_BATCH_LENGTH) {
             if writer.batch.entries.len() >= MIN_FILE_LENGTH {
@@ -79,6 +111,7 @@ impl Spool {
             }
             writer.is_dropping = result.is_err();
         }
+        let dropped_count = dropped_count + writer.excess.take_if(|_| is_due).map_or(0, |(count, _)| count);
         if dropped_count > 0 {
             writer.start_batch(dropped_count);
         }
@@ -93,9 +126,11 @@ impl Spool {
     }
 
     fn write_batch(&self, writer: &mut Writer, complete_until: UnixMilliseconds) -> io::Result<()> {
+        let complete_until = writer.excess.map_or(complete_until, |(_, dropped_at)| dropped_at.min(complete_until));
         (writer.batch.complete_until, writer.file_count) = (complete_until, writer.file_count + 1);
         let path = self.directory.join(format!("{:016x}-{:016x}.{EXTENSION}", writer.batch.process, writer.file_count));
-        let bytes = weir_directory::encode(&writer.batch);
+        let mut bytes = weir_directory::encode(&writer.batch);
+        bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
         write_private_file(&path, &bytes).map_err(io::Error::other)?;
         writer.size += bytes.len() as u64;
         if let Some(previous) = writer.path.replace(path) {
@@ -143,8 +178,11 @@ impl Spool {
 
 /// A damaged file is renamed, so that it does not hold up the later ones. The controller sees its gap.
 fn read_file(path: &PathBuf) -> Option<AccessBatch> {
-    let result =
-        fs::read(path).and_then(|bytes| weir_directory::decode(&bytes).ok_or(io::ErrorKind::InvalidData.into()));
+    let decode_file = |bytes: Vec<u8>| {
+        let (body, checksum) = bytes.split_last_chunk()?;
+        (crc32fast::hash(body).to_le_bytes() == *checksum).then(|| weir_directory::decode(body))?
+    };
+    let result = fs::read(path).and_then(|bytes| decode_file(bytes).ok_or(io::ErrorKind::InvalidData.into()));
     if let Err(error) = &result
         && error.kind() == io::ErrorKind::InvalidData
     {
@@ -168,17 +206,21 @@ mod tests {
 
     use super::*;
 
-    /// The time of each entry is its sequence number.
-    fn append_entries(spool: &Spool, sequences: std::ops::Range<u64>, dropped_count: u64, is_final: bool) {
-        let name = || "a".parse().unwrap();
-        let create_entry = |recorded_at| AccessEntry {
+    fn create_user_entry(user: &str, recorded_at: UnixMilliseconds) -> AccessEntry {
+        let name = || user.parse().unwrap();
+        AccessEntry {
             recorded_at,
             accessor: Accessor { user: name(), device: name() },
             event: AccessEvent::Client(ClientReport::Release(ClientRelease {
                 version: name(),
                 operating_system: name(),
             })),
-        };
+        }
+    }
+
+    /// The time of each entry is its sequence number.
+    fn append_entries(spool: &Spool, sequences: std::ops::Range<u64>, dropped_count: u64, is_final: bool) {
+        let create_entry = |recorded_at| create_user_entry("a", recorded_at);
         spool
             .append_entries(is_final, || (sequences.clone().map(create_entry).collect(), dropped_count, sequences.end));
     }
@@ -220,6 +262,46 @@ mod tests {
         append_entries(&spool, 300..500, 0, false);
         append_entries(&spool, 500..600, 0, true);
         assert_eq!(deliver_files(&spool), [(1, 300..500, false), (1, 600..600, true)]);
+    }
+
+    #[test]
+    fn flood_of_one_user_drops_no_entry_of_another_and_lies_within_the_gaps() {
+        let directory = tempfile::tempdir().unwrap();
+        let spool = Spool::new(directory.path().into(), 1, 100_000);
+        let times = (1..=60).map(|second| 1000 * second);
+        for time in times.clone() {
+            let mut entries = vec![create_user_entry("flood", time); 200];
+            entries.push(create_user_entry("ada", time));
+            spool.append_entries(time == 60_000, || (entries, 0, time));
+        }
+        let (mut paths, mut entries, mut gaps) = (spool.list_files().into_iter(), Vec::new(), Vec::new());
+        let (mut end_sequence, mut complete_until) = (0, 0);
+        while let Some((batch, _)) = spool.read_batch(&mut paths) {
+            let resumed_at = batch.entries.first().map_or(batch.complete_until, |entry| entry.recorded_at);
+            gaps.extend((batch.first_sequence > end_sequence).then_some(complete_until..=resumed_at));
+            (end_sequence, complete_until) = (batch.get_end_sequence(), batch.complete_until);
+            entries.extend(batch.entries);
+        }
+        assert_eq!((end_sequence, gaps.len()), (60 * 201, 3));
+        for time in times {
+            assert!(entries.contains(&create_user_entry("ada", time)), "{time}");
+            assert!(entries.contains(&create_user_entry("flood", time)) || gaps.iter().any(|gap| gap.contains(&time)));
+        }
+    }
+
+    #[test]
+    fn no_flipped_bit_gives_a_batch() {
+        let directory = tempfile::tempdir().unwrap();
+        let spool = Spool::new(directory.path().into(), 1, 1 << 20);
+        append_entries(&spool, 0..3, 0, false);
+        let path = spool.list_files().remove(0);
+        let original = fs::read(&path).unwrap();
+        for bit_index in 0..8 * original.len() {
+            let mut bytes = original.clone();
+            bytes[bit_index / 8] ^= 1 << (bit_index % 8);
+            fs::write(&path, bytes).unwrap();
+            assert_eq!(read_file(&path), None, "bit {bit_index}");
+        }
     }
 
     #[test]

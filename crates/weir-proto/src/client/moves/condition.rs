@@ -76,6 +76,8 @@ pub(in crate::client) struct Condition<'a> {
     pub is_draining: bool,
     /// It has stalled a transfer, or is far slower than its path should be.
     pub is_slow: bool,
+    /// Its latest reply has met a long queue.
+    pub is_queued: bool,
     pub is_link_failing: bool,
     pub is_link_silent: bool,
 }

@@ -3,6 +3,9 @@
 //! A copy helps against a lost packet, and only adds load behind a queue that all subflows share. So a late reply starts
 //! a trial, and the copies continue for as long as they mask late replies. See `journal/copies.md`.
 
+use super::policy::SHARED_LOSS_MEMORY;
+use crate::Instant;
+
 /// Counts are replies on the preferred subflow. Copies stay on while one in a few hundred is masked, which is rare
 /// enough not to matter for the 99th percentile.
 const MASKED_CREDIT: u32 = 600;
@@ -17,6 +20,8 @@ pub(super) struct CopyPolicy {
     /// The late replies to ignore after the present trial fails, and those still to ignore now.
     backoff_count: u32,
     ignored_count: u32,
+    /// When all subflows last had a queue, unless a copy has masked a late reply since.
+    queued_at: Option<Instant>,
 }
 
 impl CopyPolicy {
@@ -26,6 +31,16 @@ impl CopyPolicy {
 
     pub fn record_reply(&mut self) {
         self.credit = self.credit.saturating_sub(1);
+    }
+
+    /// The losses of a queue that has overflowed end with it. `is_queued` if the latest replies on all subflows have met a
+    /// queue, and `is_standing` if their mean has.
+    pub fn record_queue(&mut self, now: Instant, is_queued: bool, is_standing: bool) {
+        if is_queued && (is_standing || self.queued_at.is_none()) {
+            self.queued_at = Some(now);
+        } else if self.queued_at.take_if(|queued_at| now - *queued_at > SHARED_LOSS_MEMORY / 2).is_some() {
+            self.credit = 0;
+        }
     }
 
     /// `is_masked` if a copy had delivered the data when its reply became overdue.

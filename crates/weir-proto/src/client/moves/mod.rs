@@ -24,7 +24,7 @@ use super::{
 use crate::{
     Instant,
     endpoint::{CircuitKey, SessionEvent, SessionKey, Subflow, SubflowState},
-    wire::{Lane, Reason, Routing},
+    wire::{CpuLoad, Lane, Reason, Routing},
 };
 
 /// A relay that asks circuits to leave and publishes this load may be limiting their rate.
@@ -75,6 +75,7 @@ impl Client {
                 is_reported: subflow.is_reported(),
                 is_draining: self.is_draining(subflow.circuit),
                 is_slow: state.history.stall.is_running(now) || subflow.rtt() > max_rtt,
+                is_queued: subflow.is_queued(),
                 is_link_failing: self.network.is_link_failing(now, state.link),
                 is_link_silent: self.network.is_link_silent(state.link),
             }
@@ -132,13 +133,26 @@ impl Client {
         self.wake_session(key, now);
     }
 
+    /// A queue that the first two subflows both meet is at the client's or the site's access link.
+    fn check_shared_queue(&mut self, now: Instant, key: SessionKey) {
+        let [preferred, alternative, ..] = self.engine.sessions[key].subflows.as_slice() else { return };
+        let is_shared = preferred.is_queued() && alternative.is_queued();
+        self.sessions[key].moves.copies.record_queue(now, is_shared, preferred.has_standing_queue());
+        // Dials and builds would add to a queue that overflows. Two relays that stutter look alike, but leave a link prompt.
+        let is_overflowing = is_shared && (preferred.is_in_doubt(now) || alternative.is_in_doubt(now));
+        if is_overflowing && self.network.links.get_shared_delay(now) > get_far_limit(Duration::ZERO) {
+            self.network.attempts.record_mark(now, CpuLoad::Overloaded, &mut self.network.rng);
+        }
+    }
+
     /// Returns whether the session needs a look.
     fn record_sample(&mut self, now: Instant, key: SessionKey, circuit: CircuitKey, rtt: Duration) -> bool {
+        let was_copying = self.sessions[key].moves.is_copying();
+        self.check_shared_queue(now, key);
         let session = &self.engine.sessions[key];
         // The reply may be the one that a subflow's removal waits for.
         let mut needs_look = session.subflows.iter().any(|it| self.is_draining(it.circuit));
         let policy = &mut self.sessions[key].moves;
-        let was_copying = policy.is_copying();
         // Another program's TCP overflows its queue only every 10 to 20 s, which a trial must outlast.
         if session
             .preferred()
@@ -265,7 +279,9 @@ impl Client {
     /// Destroys one subflow that the session has no use for, once the connector has left it too.
     fn remove_surplus_subflows(&mut self, now: Instant, key: SessionKey) {
         let (session, conditions) = (&self.engine.sessions[key], self.list_conditions(now, key));
-        if session.outage().is_some() || !conditions[0].is_usable() || !conditions[0].has_answered() {
+        // In an overload, every link is silent in turn.
+        let is_unsettled = session.outage().is_some() || self.network.get_overload_start(now).is_some();
+        if is_unsettled || !conditions[0].is_usable() || !conditions[0].has_answered() {
             return;
         }
         let mut released =

@@ -26,12 +26,15 @@ const LOSS_DELAY: Duration = Duration::from_millis(250);
 /// The session moves when its replies have together been as late as after this many losses.
 const MAX_LOSS_COUNT: u32 = 2;
 /// After a late reply on an alternative, late replies and stalls are taken for losses of the access link for this long.
-const SHARED_LOSS_MEMORY: Duration = Duration::from_secs(20);
+pub(super) const SHARED_LOSS_MEMORY: Duration = Duration::from_secs(20);
 const SHARED_LOSS_DAMPING: u32 = 4;
 const MAX_DAMPING_EXPONENT: u32 = 4;
 /// Damping postpones no move by more than this while a transfer waits, because a second fault needs time too. A planned
 /// move needs an answer that is no older.
 const MAX_WAIT: Duration = Duration::from_secs(1);
+/// While the alternative has a queue too, a move waits for this many times `MAX_WAIT`. TCP is probably repairing that
+/// queue's losses, and a move would add a first flight and a repeated window to it.
+const SHARED_QUEUE_DAMPING: u32 = 3;
 const COPY_DELAYS_MS: [u8; 2] = [0, 25];
 /// A burst of loss on the access link takes all copies that leave together.
 const SPACED_COPY_DELAYS_MS: [u8; 2] = [20, 55];
@@ -79,6 +82,8 @@ struct Evidence {
     highest_rtt: Option<Duration>,
     alternative_rtt: Duration,
     stalled_lane: Option<Lane>,
+    /// The first of the recent stalls that a shared queue has explained.
+    excused_at: Instant,
 }
 
 #[derive(Debug, Default)]
@@ -149,6 +154,14 @@ impl MovePolicy {
     pub(super) fn record_stall(&mut self, now: Instant, subflows: &[Condition<'_>], lane: Lane, is_repeated: bool) {
         let is_timely =
             |it: &Condition<'_>| !it.history.lateness.is_running(now) && !it.is_suspect() && it.has_answered();
+        if subflows.get(1).is_some_and(|it| it.is_queued) {
+            if now - self.evidence.excused_at > SHARED_LOSS_MEMORY {
+                self.evidence.excused_at = now;
+            }
+            if now - self.evidence.excused_at < SHARED_QUEUE_DAMPING * MAX_WAIT {
+                return;
+            }
+        }
         if is_repeated || subflows[1..].iter().any(is_timely) || !self.shared_loss.is_running(now) {
             self.evidence.stalled_lane = Some(lane);
         }
@@ -216,10 +229,14 @@ impl MovePolicy {
         let (preferred, working) = (&subflows[0], subflows[1..].iter().filter(|it| !it.is_suspect()));
         let Some(next) = working.min_by_key(|it| !it.is_usable()) else { return Decision::StayUntil(Instant::NEVER) };
         let timeout = preferred.timeout.max(LOSS_DELAY);
-        let move_at = since + (timeout * self.get_damping(now)).min(MAX_WAIT).max(timeout);
+        let is_queued = next.is_queued;
+        let wait =
+            if is_queued { SHARED_QUEUE_DAMPING * MAX_WAIT } else { (timeout * self.get_damping(now)).min(MAX_WAIT) };
+        let move_at = since + wait.max(timeout);
         // Each suspicion of an intermittent subflow may end before `move_at`.
         let is_intermittent = preferred.is_intermittent() && preferred.overdue_time > 2 * next.overdue_time;
-        let is_outperformed = (is_intermittent || next.built_at >= since + MIN_BYPASS_DELAY) && !next.is_degraded();
+        let is_outperformed =
+            (is_intermittent || next.built_at >= since + MIN_BYPASS_DELAY) && !next.is_degraded() && !is_queued;
         if now < move_at && !preferred.is_reported && !is_outperformed {
             Decision::StayUntil(move_at)
         } else if next.answered_at >= since {
@@ -331,6 +348,7 @@ mod tests {
             is_reported: false,
             is_draining: false,
             is_slow: false,
+            is_queued: false,
             is_link_failing: false,
             is_link_silent: false,
         })

@@ -25,6 +25,7 @@ use crate::{
     },
     gossip::MAX_GOSSIP_SIZE,
     link::{Dial, Link, LinkHealth, LinkId, LinkOptions, credit::CreditPolicy},
+    timeouts::CLIENT_LINK_TIMEOUT,
     wire::CloseReason,
 };
 
@@ -46,8 +47,6 @@ const MAX_RESPONSIVE_COUNT: usize = 4;
 const MAX_LINK_COUNT: usize = 8;
 /// A link that was dialed for a session gets this long to receive its circuit.
 const UNUSED_LINK_TIMEOUT: Duration = Duration::from_secs(3);
-/// A silent link may revive until its relay gives it up, which is after this time by default.
-const SILENT_LINK_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// What the sessions need of the links.
 #[derive(Debug, Clone, Copy)]
@@ -65,6 +64,11 @@ impl Network {
         if !self.is_online() && self.links.iter().any(|(_, link)| link.is_connected()) {
             self.entries.silent_at = now;
         }
+        self.entries.overload_start = self.get_overload_start(now);
+        // The pong that has waited out an outage is followed by a timely one before this counts.
+        let overload_time = self.entries.overload_start.map_or(Duration::ZERO, |start| now - (start + MAX_DIAL_TIME));
+        self.attempts.record_delay(now, overload_time, &mut self.rng);
+        self.jitter.record_lateness(now, overload_time);
         let kept_count = if !demand.has_sessions && !self.lookups.second_link_demand.is_running(now) { 1 } else { 2 };
         let has_surplus = self.close_unused_links(now, kept_count, demand);
         let has_late_link = self.links.iter().any(|(_, link)| link.get_health(now) == LinkHealth::Late);
@@ -156,10 +160,22 @@ impl Network {
         let may_defer = has_good_link && (self.entries.restart.is_running(now) || !demand.is_urgent);
         // Refusals without a round trip, as from a stopped proxy, would otherwise empty the budget at once.
         let late_at = late_at.max(if is_paired { Instant::ZERO } else { self.entries.dialed_at + MIN_DIAL_TIME / 3 });
+        let late_at = late_at.max(self.get_overload_dial_time());
         // A dial to a relay that has just restarted waits in a queue, to which each further one would add.
         let is_queued = self.select_dials().any(|(entry, _)| self.is_home(&entry.name));
         let late_at = late_at.max(if is_queued { self.entries.restart.expires_at() } else { Instant::ZERO });
         if may_defer { late_at.max(self.entries.replacement_delay.expires_at()) } else { late_at }
+    }
+
+    /// During an overload, the intervals between dials double, in case other relays are faster. They are shorter while
+    /// nothing arrives, since the client may have moved to another network.
+    fn get_overload_dial_time(&self) -> Instant {
+        let dialed_at = self.entries.dialed_at;
+        let Some(start) = self.entries.overload_start.filter(|&start| start < dialed_at) else { return Instant::ZERO };
+        let interval = CLIENT_LINK_TIMEOUT.min(dialed_at - start);
+        let links = self.links.iter().map(|(_, link)| link).filter(|link| link.is_connected());
+        let quiet_since = links.map(Link::last_received_at).fold(dialed_at, Instant::max);
+        (dialed_at + interval).min(quiet_since + interval / 2)
     }
 
     fn is_home(&self, relay: &Name) -> bool {
@@ -284,7 +300,7 @@ impl Network {
         let options = LinkOptions {
             credit: CreditPolicy::for_endpoint(),
             heartbeat_interval: IDLE_HEARTBEAT,
-            silence_grace: SILENT_LINK_TIMEOUT,
+            silence_grace: CLIENT_LINK_TIMEOUT,
             max_gossip_size: MAX_GOSSIP_SIZE,
             tuning: self.tuning,
         };
@@ -372,6 +388,10 @@ impl Network {
             self.entries.failed_dial_count += usize::from(!self.is_online());
             if now - link.created_at() < self.get_dial_time() {
                 self.attempts.refund_tokens(REFUSED_DIAL_REFUND);
+                // Without a link no pong can end an overload, and a refusal within the dial time has crossed no queue.
+                if self.links.iter().all(|(_, other)| !other.is_connected()) {
+                    self.entries.overload_start = None;
+                }
             }
         }
         let jitter = self.rng.random_range(1.0..2.0);

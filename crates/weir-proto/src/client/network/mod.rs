@@ -93,6 +93,8 @@ pub(super) struct Entries {
     last_rtt: Duration,
     /// When this client last had links, and all were silent.
     silent_at: Instant,
+    /// [`Network::get_overload_start`] as of the last tick. It outlasts the links.
+    overload_start: Option<Instant>,
     pub refusals: Refusals,
     /// Since a relay last admitted this client: how many dials have failed.
     failed_dial_count: usize,
@@ -325,6 +327,21 @@ impl Network {
     pub fn get_access_delay(&self) -> Duration {
         let links = self.links.iter().map(|(_, link)| link).filter(|link| !link.is_silent());
         links.filter_map(|link| Some(link.rtt().saturating_sub(link.min_rtt()?))).min().unwrap_or_default()
+    }
+
+    /// Returns since when pongs have come a second late and none in time. Dials, builds and queries would cross the same
+    /// queue, and the clients behind it would keep it full with them. An outage delivers no late pong.
+    pub fn get_overload_start(&self, now: Instant) -> Option<Instant> {
+        let links = || self.links.iter().filter_map(|(_, link)| Some((link, link.get_latest_rtt()?)));
+        // The lowest RTT of a link that was dialed through the queue includes it.
+        let get_limit = |link: &Link<_>| {
+            self.get_relay_rtt(&link.peer().name).min(MIN_REPLACEMENT_SILENCE) + MIN_REPLACEMENT_SILENCE
+        };
+        let has_timely_link = links().any(|(link, rtt)| rtt.max(link.get_ping_age(now)) < get_limit(link));
+        // An idle link's last pong may have waited out an earlier outage.
+        let newest = links().max_by_key(|(link, _)| link.get_answered_ping_time());
+        let is_late = newest.is_some_and(|(link, rtt)| rtt >= get_limit(link));
+        self.entries.overload_start.or(is_late.then_some(now)).filter(|_| !has_timely_link)
     }
 
     /// How long spare links and circuits wait after a failure, while the repeated data needs a full access link.

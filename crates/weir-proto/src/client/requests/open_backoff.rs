@@ -5,11 +5,12 @@
 use std::{ops::Range, time::Duration};
 
 use rand::{Rng, RngExt};
+use slotmap::SecondaryMap;
 
+use super::Request;
 use crate::{
     Instant,
-    client::Client,
-    endpoint::SessionKey,
+    endpoint::{Engine, SessionKey, StreamKey},
     wire::{Outcome, Reason},
 };
 
@@ -55,26 +56,29 @@ impl OpenBackoff {
         self.permit_count = self.permit_count.saturating_sub(1);
         is_allowed
     }
-}
 
-impl Client {
     /// Refuses the opens that keep arriving while an overload delays the session's first circuit, since they would all
     /// leave at once and prolong that overload. Returns when to check again.
-    pub(in crate::client) fn shed_opens(&mut self, now: Instant, key: SessionKey) -> Instant {
-        let state = &mut self.sessions[key];
-        if state.token.is_some() || !state.open_backoff.has_busy_build {
+    pub fn shed_opens(
+        &mut self,
+        now: Instant,
+        engine: &mut Engine,
+        requests: &SecondaryMap<StreamKey, Request>,
+        key: SessionKey,
+    ) -> Instant {
+        if !self.has_busy_build {
             return Instant::NEVER;
         }
-        let get_expiry = |stream| Some((self.requests.get(stream)?.created_at + MAX_BUILD_WAIT, stream));
-        let mut expiries: Vec<_> = self.engine.get_stream_keys(key).into_iter().filter_map(get_expiry).collect();
+        let get_expiry = |stream| Some((requests.get(stream)?.created_at + MAX_BUILD_WAIT, stream));
+        let mut expiries: Vec<_> = engine.get_stream_keys(key).into_iter().filter_map(get_expiry).collect();
         expiries.sort_unstable();
-        state.open_backoff.is_shedding |=
+        self.is_shedding |=
             expiries.len() >= MIN_SHED_COUNT && expiries[expiries.len() - 1].0 - expiries[0].0 >= MAX_BUILD_WAIT;
-        if !state.open_backoff.is_shedding {
+        if !self.is_shedding {
             return Instant::NEVER;
         }
         let (expired, waiting) = expiries.split_at(expiries.partition_point(|&(expires_at, _)| now >= expires_at));
-        expired.iter().for_each(|&(_, stream)| self.engine.end_stream(now, stream, Outcome::Refused(Reason::Busy)));
+        expired.iter().for_each(|&(_, stream)| engine.end_stream(now, stream, Outcome::Refused(Reason::Busy)));
         waiting.first().map_or(Instant::NEVER, |&(expires_at, _)| expires_at)
     }
 }

@@ -7,6 +7,8 @@ struct Model {
     admission: Admission<(usize, Instant)>,
     now: Instant,
     capacity: usize,
+    /// The relay's mark above `capacity`.
+    excess_load: CpuLoad,
     last_ticket: u64,
     /// In the current and in the previous 100 ms.
     connected_counts: [usize; 2],
@@ -22,7 +24,8 @@ struct Totals {
 
 impl Model {
     fn new(capacity: usize) -> Self {
-        Self { admission: Admission::default(), now: Instant::ZERO, capacity, last_ticket: 0, connected_counts: [0; 2] }
+        let (admission, now, last_ticket, connected_counts) = Default::default();
+        Self { admission, now, capacity, excess_load: CpuLoad::Overloaded, last_ticket, connected_counts }
     }
 
     /// Each group has a number of identities, which take turns, and a total of opens per second.
@@ -31,7 +34,7 @@ impl Model {
         for step in 0..milliseconds {
             self.now = self.now + STEP;
             let is_overloaded = 10 * self.connected_counts[1] > self.capacity;
-            let load = if is_overloaded { CpuLoad::Overloaded } else { CpuLoad::Saturated };
+            let load = if is_overloaded { self.excess_load } else { CpuLoad::Saturated };
             let mut decisions = Vec::new();
             for (group, (identity_count, rate)) in groups.into_iter().enumerate() {
                 for index in step * rate / 1000..(step + 1) * rate / 1000 {
@@ -53,7 +56,6 @@ impl Model {
                 };
                 let is_connected = matches!(decision, Decision::Connect(..));
                 self.connected_counts[0] += usize::from(is_connected);
-                is_connected.then(|| self.admission.record_close());
                 totals[group].connected_count += usize::from(is_connected);
                 totals[group].refused_count += usize::from(!is_connected);
                 totals[group].longest_wait = totals[group].longest_wait.max(self.now - opened_at);
@@ -85,6 +87,39 @@ fn surge_behind_a_slow_relay_or_at_the_worker_refuses_only_its_own_opens() {
 }
 
 #[test]
+fn surge_is_held_near_the_capacity_of_a_congested_relay() {
+    let mut model = Model { excess_load: CpuLoad::Congested, ..Model::new(3000) };
+    let groups = [(200, 20), (2000, 8000)];
+    model.offer_opens(groups, 4000);
+    let [regular, surge] = model.offer_opens(groups, 10_000);
+    assert!(regular.refused_count == 0 && regular.longest_wait <= 5 * STEP, "{regular:?}");
+    assert!((21_000..=30_000).contains(&surge.connected_count), "{surge:?}");
+}
+
+#[test]
+fn congestion_with_another_cause_delays_no_open() {
+    for (usual_rate, later_rate) in [(0, 900), (3000, 3500)] {
+        let mut model = Model { excess_load: CpuLoad::Congested, ..Model::new(usize::MAX) };
+        model.offer_opens([(2000, usual_rate)], 90_000);
+        model.capacity = 0;
+        let [totals] = model.offer_opens([(2000, later_rate)], 10_000);
+        assert_eq!((totals.connected_count, totals.longest_wait), (10 * later_rate, Duration::ZERO));
+    }
+}
+
+#[test]
+fn held_overload_mark_lowers_the_rate_only_while_it_lasts() {
+    let mut model = Model::new(usize::MAX);
+    model.offer_opens([(16, 5000)], 1000);
+    model.capacity = 0;
+    let [marked] = model.offer_opens([(16, 5000)], 1200);
+    assert!((1000..2000).contains(&marked.connected_count), "{marked:?}");
+    model.capacity = usize::MAX;
+    let [totals] = model.offer_opens([(16, 5000)], 1000);
+    assert!(totals.connected_count >= 2500, "{totals:?}");
+}
+
+#[test]
 fn heavy_identity_gains_nothing_by_offering_more_and_is_not_starved() {
     let mut model = Model::new(400);
     let groups = [(1, 50), (1, 500), (1, 3000)];
@@ -113,6 +148,21 @@ fn crowd_that_keeps_opening_is_refused_early_and_a_login_wave_only_waits() {
     let mut model = Model::new(usize::MAX);
     let ([first], [rest]) = (model.offer_opens([(4000, 24_000)], 1000), model.offer_opens([(1, 0)], 3000));
     assert_eq!(first.connected_count + rest.connected_count, 24_000);
+}
+
+#[test]
+fn long_rounds_admit_fewer_opens_only_while_others_are_refused() {
+    let mut model = Model::new(usize::MAX);
+    let count_connects = |model: &mut Model| {
+        [1, 2, 3, 6, 20].map(|milliseconds| {
+            model.now = model.now + STEP * milliseconds;
+            model.admission.start_round(model.now, 0).iter().filter(|it| matches!(it, Decision::Connect(..))).count()
+        })
+    };
+    model.offer_opens([(2000, 16_000)], 100);
+    assert_eq!(count_connects(&mut model), [8; 5]);
+    model.offer_opens([(2000, 16_000)], 3000);
+    assert_eq!(count_connects(&mut model), [8, 4, 3, 6, 8]);
 }
 
 #[test]

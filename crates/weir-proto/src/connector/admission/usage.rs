@@ -22,6 +22,8 @@ struct Usage {
     open_count: f32,
     refused_count: f32,
     updated_at: Instant,
+    /// Of the latest open that has waited.
+    latest_ticket: Option<u64>,
 }
 
 impl Usage {
@@ -58,6 +60,11 @@ impl UsageTable {
         let rank = usage.get_rank();
         usage.open_count += 1.0;
         rank
+    }
+
+    /// Returns the ticket of the previous call for `identity`.
+    pub fn replace_ticket(&mut self, identity: &Name, ticket: u64) -> Option<u64> {
+        self.0.get_mut(identity)?.latest_ticket.replace(ticket)
     }
 
     /// The open that was recorded at `opened_at` has been refused.

@@ -18,13 +18,16 @@ pub(super) struct DatagramLimit {
     size: Option<u64>,
     /// The part of `size` that the path delivers in `TARGET_DELAY`.
     step_fraction: f64,
-    /// The fraction by which `size` grew in the last round. It doubles until a late round, which undoes it.
+    /// The fraction by which `size` grew in the last round. It doubles while most requests are timely, and a late round
+    /// undoes it.
     growth: f64,
     /// A round lasts until this offset has been acknowledged.
     round_end: u64,
     /// Whether a request of this round has met the target, and whether one has used most of `size`.
     has_met_target: bool,
     is_used: bool,
+    /// The requests of this round that have met the target, minus those that have missed it.
+    timely_surplus: i64,
     /// The rounds in a row without a timely request, and the largest size that one of theirs has justified.
     late_round_count: u8,
     justified_size: u64,
@@ -55,6 +58,7 @@ impl DatagramLimit {
         let gain = (rtt + TARGET_DELAY).div_duration_f64(delay);
         self.justified_size = self.justified_size.max((in_flight as f64 * gain) as u64);
         self.has_met_target |= gain >= 1.0;
+        self.timely_surplus += if gain >= 1.0 { 1 } else { -1 };
         self.is_used |= in_flight >= self.get_size() / 4 * 3;
         if offset <= self.round_end {
             return;
@@ -68,10 +72,34 @@ impl DatagramLimit {
                 _ => self.size.map(|size| (size as f64 / (1.0 + growth)) as u64),
             };
         } else if let Some(size) = self.size.as_mut().filter(|_| self.is_used) {
-            self.growth = (2.0 * self.growth).clamp(self.step_fraction / 4.0, 1.0);
+            self.growth = match self.timely_surplus > 0 {
+                true => (2.0 * self.growth).clamp(self.step_fraction / 4.0, 1.0),
+                false => self.step_fraction / 16.0,
+            };
             *size += (*size as f64 * self.growth) as u64;
         }
         self.justified_size = if self.late_round_count == 0 { 0 } else { self.justified_size };
-        (self.round_end, self.has_met_target, self.is_used) = (requested, false, false);
+        (self.round_end, self.has_met_target, self.is_used, self.timely_surplus) = (requested, false, false, 0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the factor by which the size grows in eight rounds whose answers take `delays_ms`.
+    fn measure_growth(delays_ms: [u64; 4]) -> f64 {
+        let (size, rtt) = (60_000, Duration::from_millis(80));
+        let mut limit = DatagramLimit { end_offset: u64::MAX, size: Some(size), round_end: 3, ..Default::default() };
+        for (offset, delay_ms) in (1..=32).zip(delays_ms.into_iter().cycle()) {
+            limit.record_answer((offset, offset + 3), limit.get_size(), Duration::from_millis(delay_ms), rtt);
+        }
+        limit.get_size() as f64 / size as f64
+    }
+
+    #[test]
+    fn one_timely_request_in_each_round_does_not_accelerate_growth() {
+        assert!((1.0..1.1).contains(&measure_growth([110, 92, 110, 110])));
+        assert!(measure_growth([85, 85, 110, 85]) > 4.0);
     }
 }

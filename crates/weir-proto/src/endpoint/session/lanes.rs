@@ -31,6 +31,10 @@ const MIN_WRITE_COST: usize = CELL_SIZE / 2;
 const KEYSTROKE_SIZE: usize = CELL_SIZE;
 /// A larger backlog fills its cells without waiting for a batch.
 const MAX_HELD_SIZE: usize = 4 * CELL_SIZE;
+/// The write pacer needs two RTTs to start. From this RTT in seconds on, streams that write in turn take a paced lane
+/// meanwhile, once this many messages are unanswered. Those fill about one initial window.
+const LONG_RTT: f64 = 0.25;
+const MAX_UNPACED_COUNT: usize = 32;
 /// The usual size of a `Data` signal without its bytes.
 const DATA_HEADER_SIZE: usize = 8;
 
@@ -45,13 +49,23 @@ pub(super) struct InteractiveBudget {
     /// The indexes of streams whose small writes have had to take a paced lane, and the index whose turn is next.
     pub overflow_indexes: BTreeSet<u64>,
     next_overflow_index: u64,
+    /// The stream that last wrote while the pacer was idle.
+    last_writer_index: u64,
 }
 
 impl Default for InteractiveBudget {
     fn default() -> Self {
         let tokens = TokenBucket::new(SESSION_RATE, INTERACTIVE_BURST as f64);
-        let (pacer, held_streams, overflow_indexes, next_overflow_index) = Default::default();
-        Self { tokens, pacer, held_streams, release_at: Instant::NEVER, overflow_indexes, next_overflow_index }
+        let (pacer, held_streams, overflow_indexes, next_overflow_index, last_writer_index) = Default::default();
+        Self {
+            tokens,
+            pacer,
+            held_streams,
+            release_at: Instant::NEVER,
+            overflow_indexes,
+            next_overflow_index,
+            last_writer_index,
+        }
     }
 }
 
@@ -78,6 +92,12 @@ impl Session {
             stream.send.try_assign_interactive(size.min(HEAD_SIZE));
         }
         0
+    }
+
+    /// Whether so many messages are in flight on a long path that a kernel's initial window would hold them for seconds.
+    fn is_crowded(&self) -> bool {
+        let is_long = self.interactive_allowance.pacer.get_base_rtt().is_some_and(|rtt| rtt > LONG_RTT);
+        is_long && self.preferred().is_some_and(|subflow| subflow.count_unanswered() >= MAX_UNPACED_COUNT)
     }
 
     /// Called when the link pulls the stream's interactive bytes. Those beyond the window take a paced lane.
@@ -115,7 +135,9 @@ impl Engine {
         }
         let size = stream.send.count_unassigned_bytes();
         if has_paced_backlog || !budget.pacer.is_active() || size > MAX_HELD_SIZE {
-            let is_allowed = !has_paced_backlog && (is_sparse || !budget.pacer.is_active());
+            let is_alone = std::mem::replace(&mut budget.last_writer_index, stream.id.index) == stream.id.index;
+            let is_limited = budget.pacer.is_active() || (!is_alone && session.is_crowded());
+            let is_allowed = !has_paced_backlog && (is_sparse || !is_limited);
             session.assign_backlog(now, stream, is_allowed);
             return;
         }

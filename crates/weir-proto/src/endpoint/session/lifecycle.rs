@@ -99,6 +99,13 @@ impl Session {
             || (self.outage().is_some() && !self.is_acknowledged((Lane::Interactive, self.answer_end)))
     }
 
+    /// Whether a stream's `End` is unacknowledged and may be queued on a suspect subflow, where a `Destroy` would discard it.
+    pub fn is_end_in_transit(&self) -> bool {
+        self.outage().is_none()
+            && self.has_unacknowledged_end()
+            && self.subflows.iter().any(|subflow| subflow.is_suspect())
+    }
+
     /// Returns `None` for a stream that the far end has not been sent, or that has ended here.
     fn get_stream_lease(&self, stream: &Stream) -> Option<Lease> {
         matches!(stream.phase, Phase::Opening | Phase::Open).then(|| stream.lease.unwrap_or(self.lease))
@@ -114,6 +121,11 @@ impl Session {
 }
 
 impl Engine {
+    /// Returns the longest lease that a connector has granted for one of this client's streams.
+    pub fn get_longest_lease(&self) -> Option<Lease> {
+        self.streams.values().filter_map(|stream| stream.lease).max()
+    }
+
     /// Applies [`select_reset`] to a session in an outage: resets each stream that is due, and parks the session when a
     /// failover is overdue. Returns when to call this again, or why the whole session must end.
     pub(crate) fn review_outage(

@@ -54,6 +54,7 @@ use crate::{
 const MIN_LOG_SIZE: usize = 2 << 10;
 /// The most unacknowledged interactive data that is copied or hedged on suspicion alone.
 const MAX_COPY_SIZE: usize = 2 << 10;
+/// A session is idle, and its buffers are trimmed, when it has sent nothing for this long.
 const IDLE_DELAY: Duration = Duration::from_secs(2);
 const INTERACTIVE: usize = Lane::Interactive as usize;
 /// The preferred subflow, two alternatives, and those that are being replaced.
@@ -93,6 +94,8 @@ struct Channel {
     stall: StallDetector,
     /// An empty segment is due. A cell that was dropped from the end of a lane is noticed only when another follows it.
     needs_probe: bool,
+    /// The log's offset when it was last empty.
+    busy_offset: u64,
     /// The log has no memory to grow. An acknowledgement has been requested, and ends the wait.
     is_blocked: bool,
 }

@@ -30,10 +30,13 @@ const MAX_ACK_HOLD: Duration = Duration::from_millis(100);
 pub(super) struct PathLoad {
     pub saturated_until: Instant,
     overloaded_until: Instant,
+    /// The part of the latest load that limits new streams.
+    open_load: CpuLoad,
 }
 
 impl PathLoad {
-    fn record_mark(&mut self, now: Instant, load: CpuLoad) {
+    fn record_mark(&mut self, now: Instant, load: CpuLoad, open_load: CpuLoad) {
+        self.open_load = open_load;
         let get_end = |level, lifetime| if load >= level { now + lifetime } else { Instant::ZERO };
         self.saturated_until = get_end(CpuLoad::Saturated, SATURATED_MARK_LIFETIME);
         self.overloaded_until = get_end(CpuLoad::Overloaded, OVERLOADED_MARK_LIFETIME);
@@ -72,10 +75,6 @@ impl Session {
         self.preferred().is_some_and(|subflow| now < subflow.load.saturated_until)
     }
 
-    pub fn get_path_load(&self, now: Instant) -> CpuLoad {
-        CpuLoad::ALL[usize::from(self.is_path_saturated(now)) + usize::from(self.is_path_overloaded(now))]
-    }
-
     pub fn is_path_overloaded(&self, now: Instant) -> bool {
         self.preferred().is_some_and(|subflow| now < subflow.load.overloaded_until)
     }
@@ -99,17 +98,25 @@ impl Engine {
                     && LATE_REPLY_SIZES.contains(&stream.send.end().saturating_sub(stream.send.confirmed_offset()))
             })
         };
-        match session.get_path_load(now) {
-            CpuLoad::Saturated if has_late_reply() => CpuLoad::Overloaded,
-            load => load,
+        match session.preferred().filter(|_| session.is_path_saturated(now)).map(|subflow| subflow.load.open_load) {
+            None => CpuLoad::Normal,
+            Some(CpuLoad::Overloaded) if session.is_path_overloaded(now) => CpuLoad::Overloaded,
+            Some(_) if has_late_reply() => CpuLoad::Overloaded,
+            Some(CpuLoad::Overloaded) => CpuLoad::Saturated,
+            Some(load) => load,
         }
     }
 
     pub(crate) fn record_path_load(&mut self, now: Instant, circuit: CircuitKey, load: CpuLoad) {
+        self.record_loads(now, circuit, load, load);
+    }
+
+    /// `open_load` is at most `load`, and is what [`Self::estimate_open_load`] starts from.
+    pub(crate) fn record_loads(&mut self, now: Instant, circuit: CircuitKey, load: CpuLoad, open_load: CpuLoad) {
         let Some(key) = self.circuits.get(circuit).and_then(|circuit| circuit.session) else { return };
         let mut subflows = self.sessions[key].subflows.iter_mut();
         if let Some(subflow) = subflows.find(|subflow| subflow.circuit == circuit) {
-            subflow.load.record_mark(now, load);
+            subflow.load.record_mark(now, load, open_load);
         }
     }
 }

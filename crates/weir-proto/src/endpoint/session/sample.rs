@@ -3,10 +3,10 @@
 use super::Session;
 use crate::{
     Instant,
-    diagnosis::{EndpointSample, HopSample},
     endpoint::{CircuitKey, Engine},
     link::LinkTable,
     time::to_u32,
+    wire::{EndpointSample, HopSample},
 };
 
 /// A sample visits this many of a session's oldest streams and as many of its newest, which bounds a request's cost.

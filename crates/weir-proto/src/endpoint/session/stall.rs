@@ -19,6 +19,10 @@ const MAX_BACKOFF_EXPONENT: u8 = 4;
 const MAX_USUAL_INTERVAL: Duration = Duration::from_secs(2);
 /// In bytes per second.
 const MIN_STEADY_RATE: f64 = 500.0;
+/// Below this rate an interval holds a few chunks, so its rate varies too much for a drop to half to mean anything.
+const MIN_PEAK_RATE: f64 = 32e3;
+/// A channel's first bytes pass before the links have found their shares.
+const FIRST_FLIGHTS_SIZE: u64 = 32 << 10;
 /// After this many intervals on one subflow, the first timeout is evidence against it.
 const ESTABLISHED_COUNT: u8 = 4;
 /// Behind a saturated CPU a transfer waits seconds for its turn, and only this many timeouts are evidence.
@@ -70,9 +74,10 @@ impl StallDetector {
         let rate =
             acknowledged.saturating_sub(self.start_offset) as f64 / (now - self.started_at).max(MARGIN).as_secs_f64();
         // At a small share of a full link, a quarter of the first window takes many seconds.
-        let is_steady = self.has_timed_out() && rate > MIN_STEADY_RATE.max(self.peak_rate / 2.0);
+        let min_rate = if self.peak_rate < MIN_PEAK_RATE { MIN_STEADY_RATE } else { self.peak_rate / 2.0 };
+        let is_steady = self.has_timed_out() && rate > min_rate;
         if is_complete || is_steady {
-            self.peak_rate = rate.max(self.peak_rate * 7.0 / 8.0);
+            self.peak_rate = if acknowledged < FIRST_FLIGHTS_SIZE { 0.0 } else { rate.max(self.peak_rate * 7.0 / 8.0) };
             // The first slow interval of a fault must not excuse the second.
             let growth = if self.has_timed_out() { 4 } else { 2 };
             let limit =

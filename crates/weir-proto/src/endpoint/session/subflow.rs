@@ -62,6 +62,9 @@ pub(crate) struct Subflow {
     pub(super) unreleased: Option<(Instant, u64)>,
     pub(super) load: PathLoad,
     rtt: RttEstimator,
+    /// The lowest RTT. It rises slowly, in case the path has become longer.
+    base_rtt: Duration,
+    latest_rtt: Duration,
     unanswered: VecDeque<Sent>,
     /// The number of `Progress` messages before those in `unanswered`.
     answered_count: u64,
@@ -106,6 +109,8 @@ impl Subflow {
             is_due: false,
             reply_at: Instant::NEVER,
             copy_at: Instant::NEVER,
+            base_rtt: rtt,
+            latest_rtt: Duration::ZERO,
             due_progress: None,
             suspect_sent_count: 0,
             padding_at: Instant::NEVER,
@@ -127,6 +132,20 @@ impl Subflow {
 
     pub fn rtt(&self) -> Duration {
         self.rtt.smoothed
+    }
+
+    /// Whether the latest reply has met a long queue.
+    pub fn is_queued(&self) -> bool {
+        self.latest_rtt > self.get_queued_rtt()
+    }
+
+    /// Whether the recent replies have on average.
+    pub fn has_standing_queue(&self) -> bool {
+        self.rtt.smoothed > self.get_queued_rtt()
+    }
+
+    fn get_queued_rtt(&self) -> Duration {
+        self.base_rtt * 5 / 4 + 2 * MAX_TIMEOUT_MARGIN
     }
 
     pub fn rtt_deviation(&self) -> Duration {
@@ -237,6 +256,7 @@ impl Subflow {
             self.rtt = RttEstimator { smoothed: sample, deviation: sample / 4 };
         }
         self.rtt.update(sample);
+        (self.base_rtt, self.latest_rtt) = (sample.min((self.base_rtt * 255 + self.rtt.smoothed) / 256), sample);
         Some(sample)
     }
 }

@@ -11,14 +11,16 @@ use crate::{
 
 /// A subflow that carries only acknowledgements asks for a reply this often, to measure its RTT.
 pub(super) const RTT_REFRESH_INTERVAL: Duration = Duration::from_secs(1);
-/// Buffers are trimmed when a session has sent nothing for this long.
-pub(super) const TRIM_DELAY: Duration = Duration::from_secs(2);
 /// A late keystroke alone is not worth repeating more than this, which takes a slow access link seconds.
 const MAX_HEDGE_SIZE: usize = 16 << 10;
+/// A channel that has not been empty for this many bytes carries a stream such as video. All of that would follow a hedge
+/// to a link that has yet to start.
+const MAX_REPLY_SIZE: u64 = 64 << 10;
 
 impl Channel {
     fn is_too_long_to_hedge(&self) -> bool {
-        self.sender.retained() > MAX_HEDGE_SIZE && !self.stall.has_timed_out()
+        let is_continuous = self.sender.retained() > 0 && self.sender.end() - self.busy_offset > MAX_REPLY_SIZE;
+        (self.sender.retained() > MAX_HEDGE_SIZE || is_continuous) && !self.stall.has_timed_out()
     }
 }
 
@@ -61,7 +63,9 @@ impl Session {
         };
         let is_working = |&index: &usize| {
             let subflow = &self.subflows[index];
-            !subflow.is_suspect() && (self.has_hedge_won || subflow.answered_at >= answered_after)
+            // A long repetition would only add to a queue that both subflows share.
+            let is_costly = subflow.is_queued() && self.channels[lane as usize].sender.retained() > MAX_HEDGE_SIZE;
+            !subflow.is_suspect() && !is_costly && (self.has_hedge_won || subflow.answered_at >= answered_after)
         };
         let channel = &self.channels[lane as usize];
         // A detour lasts until its data has arrived, so that a brief suspicion repeats that data only once.
@@ -91,7 +95,7 @@ impl Session {
         stall_times.chain(subflow_times).chain(own_times).fold(Instant::NEVER, Instant::min)
     }
 
-    /// Describes a wait that no message or timer would end. `docs/protocol.md` lists the waits.
+    /// Describes a wait that no message or timer would end. `docs/algorithms.md` lists the waits.
     pub(in crate::endpoint) fn find_unbounded_wait(&self) -> Option<&'static str> {
         let [interactive, paced @ ..] = &self.channels;
         let needs_reply = self.urgent_end > interactive.sender.acknowledged();

@@ -1,9 +1,7 @@
 //! Fills a body for a subflow's lane, when the link asks for one.
 
 use super::{
-    Channel, INTERACTIVE, MIN_LOG_SIZE, Session,
-    receive::ACK_MARGIN,
-    timers::{RTT_REFRESH_INTERVAL, TRIM_DELAY},
+    Channel, IDLE_DELAY, INTERACTIVE, MIN_LOG_SIZE, Session, receive::ACK_MARGIN, timers::RTT_REFRESH_INTERVAL,
 };
 use crate::{
     Instant,
@@ -69,7 +67,7 @@ impl Engine {
         writer: &mut BodyWriter<'_>,
     ) -> bool {
         let Some(index) = self.sessions[key].find_index(circuit) else { return false };
-        self.sessions[key].trim_at = now + TRIM_DELAY;
+        self.sessions[key].trim_at = now + IDLE_DELAY;
         match lane {
             Lane::Interactive => self.write_interactive_messages(now, key, index, writer),
             _ => self.write_paced_segment(now, key, index, lane, writer),
@@ -207,6 +205,7 @@ impl Engine {
         let has_more = channel.has_paced_output(end);
         if was_idle {
             channel.stall.start_interval(now, offset, 0);
+            channel.busy_offset = offset;
             self.schedule_session(now, key);
         }
         has_more

@@ -156,9 +156,12 @@ impl Window {
         }
     }
 
-    /// Starts an idle window at the size of `other`, if that has shrunk and still limits its sender.
+    /// Starts an idle window at the size of `other`, if that has shrunk and still limits its sender. If `other` has
+    /// found the path fast, this window does not spend another round trip on that.
     pub fn inherit_size(&mut self, other: &Self) {
-        if other.size < INITIAL_SIZE && !other.requests.is_empty() {
+        if other.size >= INITIAL_SIZE {
+            self.size = self.size.max(INITIAL_SIZE);
+        } else if !other.requests.is_empty() {
             (self.size, self.is_slow, self.limited_at) = (other.size, other.is_slow, other.limited_at);
         }
     }

@@ -26,8 +26,9 @@ const MAX_INTERVAL: f64 = 0.025;
 const MAX_RTT_FRACTION: f64 = 0.125;
 /// The base RTT follows a route that has become longer within about this many seconds.
 const BASE_MEMORY: f64 = 120.0;
-/// Unused intervals that a session can save, so that writes with jitter do not wait.
-const SAVED_BATCH_COUNT: u32 = 2;
+/// Unused intervals that a session can save, so that irregular writes do not wait while their mean rate is below one for
+/// each interval. Batches would save few of their cells.
+const SAVED_BATCH_COUNT: u32 = 8;
 /// A sparse stream may use this many intervals in advance.
 const SPARSE_LEAD_COUNT: u32 = 4;
 
@@ -137,6 +138,16 @@ mod tests {
         (0..100).for_each(|_| pacer.record_batch(now, 10 * BATCH_SIZE, false));
         let delay = pacer.get_release_time(now, false) - now;
         assert!(!delay.is_zero() && delay <= Duration::from_millis(70), "delay = {delay:?}");
+    }
+
+    #[test]
+    fn irregular_writes_below_the_rate_of_batches_do_not_wait() {
+        let (mut pacer, mut now) = (WritePacer { interval: 0.02, ..WritePacer::default() }, Instant::ZERO);
+        for gap_ms in [190, 4, 4, 4, 4, 4, 4].into_iter().cycle().take(70) {
+            now = now + Duration::from_millis(gap_ms);
+            assert_eq!(pacer.get_release_time(now, false), now);
+            pacer.record_batch(now, 64, false);
+        }
     }
 
     #[test]

@@ -60,7 +60,7 @@ impl Engine {
 }
 
 impl Stream {
-    /// Describes a wait that no message or timer would end. `docs/protocol.md` lists the waits.
+    /// Describes a wait that no message or timer would end. `docs/algorithms.md` lists the waits.
     pub(in crate::endpoint) fn find_unbounded_wait(&self) -> Option<&'static str> {
         // The driver's response to a `Ready` event schedules the stream.
         if self.is_ready_queued || self.session.is_none() {

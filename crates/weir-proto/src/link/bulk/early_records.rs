@@ -40,11 +40,14 @@ impl EarlyRecords {
         distance >= self.arrivals.len()
     }
 
+    pub(super) fn has_record(&self, distance: usize) -> bool {
+        self.arrivals.get(distance) == Some(&true)
+    }
+
+    /// The record must be new.
     pub(super) fn insert_record(&mut self, sequence: u64, distance: usize, runs: &mut [u8]) -> Result<(), Violation> {
         self.arrivals.resize(self.arrivals.len().max(distance + 1), false);
-        if std::mem::replace(&mut self.arrivals[distance], true) {
-            return Err(Violation::UnexpectedFrame);
-        }
+        self.arrivals[distance] = true;
         for run in read_runs(runs) {
             let (header, cell_count) = run?;
             if !header.uses_floor {

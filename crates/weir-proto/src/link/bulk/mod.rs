@@ -8,7 +8,9 @@ mod connections;
 mod early_records;
 mod outbound;
 mod receiver;
+mod repair;
 mod sender;
+mod typing;
 
 use std::time::Duration;
 
@@ -16,15 +18,19 @@ use self::{
     connections::BulkConnections,
     outbound::{Outbound, Report},
     receiver::BulkReceiver,
+    typing::TypingDetector,
 };
-pub use self::{connections::ConnectionSet, sender::KernelState};
+pub use self::{
+    connections::{ConnectionSet, RENO_CONNECTION_COUNT},
+    sender::KernelState,
+};
 use super::{
     Connection,
-    rate::{LinkEstimate, PingBaseline, PortMembership, SentRecord},
+    rate::{LONG_RTT, LinkEstimate, PingBaseline, PortMembership, SentRecord},
 };
 use crate::{
     Instant,
-    wire::{Allocation, CpuUse, Delays, Demand, Frame, MAX_RECORD_SIZE, RecordHeader, Violation},
+    wire::{Allocation, CELL_SIZE, CpuUse, Delays, Demand, Frame, MAX_RECORD_SIZE, RecordHeader, Violation},
 };
 
 /// Why a link has stopped writing paced cells.
@@ -49,6 +55,7 @@ pub(super) struct BulkTransport {
     /// For the driver to close.
     pub retired: Option<Connection>,
     ping_baseline: PingBaseline,
+    typing: TypingDetector,
     /// At a connector.
     pub port: Option<Box<PortMembership>>,
     /// What this side may send to or from a connector.
@@ -57,7 +64,7 @@ pub(super) struct BulkTransport {
 
 impl BulkTransport {
     pub fn new(is_paced: bool) -> Self {
-        let (receiver, ping_baseline) = Default::default();
+        let (receiver, ping_baseline, typing) = Default::default();
         Self {
             is_paced,
             cpu_use: CpuUse::Light,
@@ -68,6 +75,7 @@ impl BulkTransport {
             has_window_update: false,
             retired: None,
             ping_baseline,
+            typing,
             port: None,
             allocation: Allocation::default(),
         }
@@ -81,6 +89,7 @@ impl BulkTransport {
     pub fn get_outputs(&self, has_cells: bool) -> ConnectionSet {
         let mut outputs = self.connections.keepalives;
         let others = self.receiver.get_report_connection().into_iter().chain(has_cells.then_some(self.current));
+        let others = others.chain(self.get_repair_connection());
         others.for_each(|connection| outputs.insert(connection));
         outputs.remove(Connection::Interactive);
         outputs
@@ -146,7 +155,9 @@ impl BulkTransport {
     /// Chooses the connection for the next burst.
     pub fn select_connection(&mut self, now: Instant) {
         let selected = match &self.outbound {
-            Some(outbound) if self.is_paced => outbound.select_connection(now, &self.connections),
+            Some(outbound) if self.is_paced => {
+                outbound.select_connection(now, &self.connections, self.typing.is_active())
+            }
             _ => self.connections.open.iter().next(),
         };
         self.current = selected.unwrap_or(Connection::Interactive);
@@ -175,8 +186,9 @@ impl BulkTransport {
         self.start_outbound(now, rtt);
         let outbound = self.outbound.as_mut()?;
         let sequence = outbound.sender.next_sequence();
+        outbound.controller.pings = self.ping_baseline;
         let (size, is_report_requested) = if self.is_paced {
-            outbound.poll_record(now, self.current, &mut self.connections)?
+            outbound.poll_record(now, self.current, &mut self.connections, self.typing.is_active())?
         } else {
             let has_room = outbound.sender.get_load(self.current).is_finite();
             has_room.then_some((MAX_RECORD_SIZE, sequence.is_multiple_of(1024)))?
@@ -184,9 +196,30 @@ impl BulkTransport {
         Some((RecordHeader { sequence, sent_at: now.as_micros() as u32, is_report_requested }, size))
     }
 
-    pub fn record_sent(&mut self, now: Instant, header: RecordHeader, byte_count: usize, has_runs: bool) {
+    pub fn record_sent(&mut self, now: Instant, header: RecordHeader, byte_count: usize, runs: &[u8]) {
         self.connections.count_bytes(byte_count);
-        self.outbound.iter_mut().for_each(|it| it.record_sent(now, self.current, header, byte_count, has_runs));
+        self.outbound.iter_mut().for_each(|it| it.record_sent(now, self.current, header, byte_count, runs));
+    }
+
+    pub fn get_repair_connection(&self) -> Option<Connection> {
+        let outbound = self.outbound.as_ref()?;
+        outbound.repairs.select_connection(&outbound.sender, self.connections.open)
+    }
+
+    /// Returns a missing record of at most `max_size` bytes of runs, if `connection` should repeat one.
+    pub fn take_repair(
+        &mut self,
+        now: Instant,
+        connection: Connection,
+        max_size: usize,
+    ) -> Option<(RecordHeader, Box<[u8]>)> {
+        self.get_repair_connection().filter(|&it| it == connection)?;
+        let outbound = self.outbound.as_mut()?;
+        let (sequence, runs) = outbound.repairs.take_record(max_size)?;
+        let record = SentRecord::for_repair(now, runs.len());
+        outbound.sender.record_sent(connection, record, outbound.controller.get_rtt(), false);
+        outbound.controller.record_interactive_bytes(runs.len());
+        Some((RecordHeader { sequence, sent_at: 0, is_report_requested: false }, runs))
     }
 
     /// The listener confirms a new connection with padding. The dialer's keepalive is an empty paced record, so the
@@ -200,7 +233,17 @@ impl BulkTransport {
         Frame::Paced(RecordHeader { sequence: sender.next_sequence(), sent_at: 0, is_report_requested: true })
     }
 
-    pub fn record_interactive_bytes(&mut self, byte_count: usize) {
+    /// A dial takes three round trips. Until then paced records would wait behind interactive cells in one kernel's window,
+    /// which looks like a queue and costs seconds on a long path.
+    pub fn prepare_connection(&mut self, min_rtt: Duration) {
+        self.connections.request_count((min_rtt.as_secs_f64() > LONG_RTT).into());
+    }
+
+    pub fn record_interactive_bytes(&mut self, now: Instant, byte_count: usize) {
+        // A transfer's own acknowledgements are interactive cells too.
+        if byte_count >= CELL_SIZE && !self.has_unreported_records() {
+            self.typing.count_record(now);
+        }
         if let Some(outbound) = self.outbound.as_mut().filter(|_| byte_count > 0) {
             outbound.controller.record_interactive_bytes(byte_count);
         }
@@ -307,8 +350,11 @@ impl BulkTransport {
         self.outbound.as_mut().is_some_and(|outbound| outbound.handle_pong(now, ping_sent_at, rtt))
     }
 
-    pub fn do_housekeeping(&mut self, now: Instant) {
-        self.connections.schedule_keepalives(now);
+    pub fn do_housekeeping(&mut self, now: Instant, is_silent: bool) {
+        // In an outage, a keepalive would leave its connection in a backoff that outlasts the stall timeout.
+        if !is_silent {
+            self.connections.schedule_keepalives(now);
+        }
         self.connections.retiring.iter().for_each(|connection| self.receiver.redirect_report(connection));
         self.select_connection(now);
         self.outbound.iter_mut().for_each(|outbound| outbound.sender.release_memory());

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use super::{
-    connections::BulkConnections,
+    connections::{BulkConnections, RENO_CONNECTION_COUNT},
+    repair::{MAX_RETAINED_SIZE, RepairQueue},
     sender::{BulkSender, KernelState, MIN_RETRANSMISSION_TIMEOUT},
 };
 use crate::{
@@ -51,6 +52,7 @@ const MIN_TRANSFER_SIZE: usize = 48 << 10;
 pub(super) struct Outbound {
     pub sender: BulkSender,
     pub controller: RateController,
+    pub repairs: RepairQueue,
     /// Paced bytes since the link last had no cells to send.
     backlog_bytes: usize,
     multipath_until: Instant,
@@ -71,6 +73,7 @@ impl Outbound {
             slowest_delivery,
             sender,
             controller: RateController::new(rtt),
+            repairs: RepairQueue::default(),
             backlog_bytes,
             multipath_until,
             last_pong_at,
@@ -78,19 +81,36 @@ impl Outbound {
         }
     }
 
-    /// Returns the least loaded of as few connections as can carry the controller's window.
-    pub fn select_connection(&self, now: Instant, connections: &BulkConnections) -> Option<Connection> {
+    /// Returns the least loaded of as few connections as can carry the controller's window. If the link `has_keystrokes`,
+    /// that is a bulk connection.
+    pub fn select_connection(
+        &self,
+        now: Instant,
+        connections: &BulkConnections,
+        has_keystrokes: bool,
+    ) -> Option<Connection> {
         let max_count =
             if self.controller.is_competing() { self.count_competing_connections().into() } else { usize::MAX };
         let (sender, mut candidates) = (&self.sender, connections.open.iter().take(max_count));
         let mut selected = candidates.next()?;
         // A loss holds up all of its connection's records and reports, and on a long path for seconds.
-        let is_spread = self.controller.is_path_long() || now < self.multipath_until;
+        let is_long = self.controller.is_path_long();
+        let is_spread = is_long || now < self.multipath_until;
         let max_bytes = if is_spread { INITIAL_WINDOW_BYTES } else { f64::INFINITY };
         let get_window_bytes = |connection| sender.get_window_bytes(connection).min(max_bytes);
         let mut window_bytes = if now < self.multipath_until { 0.0 } else { get_window_bytes(selected) };
+        let mut reno_bytes = sender.get_window_bytes(selected);
         for connection in candidates {
-            if window_bytes >= self.controller.window() && sender.get_load(selected) < 1.0 {
+            // BBR paces by its own estimate, so it holds records back and then releases them into the queue together.
+            let is_reno = connection.index() <= RENO_CONNECTION_COUNT.into();
+            // A long path under loss needs those windows too often to let them restart.
+            let used_bytes = if is_reno || (is_long && now < self.multipath_until) {
+                window_bytes
+            } else {
+                window_bytes.max(reno_bytes)
+            };
+            reno_bytes += if is_reno { sender.get_window_bytes(connection) } else { 0.0 };
+            if used_bytes >= self.controller.window() && sender.get_load(selected) < 1.0 {
                 break;
             }
             window_bytes += get_window_bytes(connection);
@@ -98,8 +118,12 @@ impl Outbound {
                 selected = connection;
             }
         }
-        // Until it pauses, the interactive connection is several round trips of slow start ahead of the new ones.
+        // On a long path, one new window would stall a start for seconds until the other dials end.
+        let is_dialing_long_path = is_long && connections.open.len() < MULTIPATH_COUNT.into();
+        // Until it pauses, the interactive connection is several round trips of slow start ahead of the new ones. But a
+        // start ends in heavy loss at a policer, and keystrokes would wait for those retransmissions.
         let is_spilling = sender.get_load(selected) >= 1.0
+            && (!has_keystrokes || is_dialing_long_path)
             && now >= self.multipath_until
             && !self.controller.is_competing()
             && sender.get_load(Connection::Interactive) < 1.0
@@ -121,17 +145,19 @@ impl Outbound {
         now: Instant,
         connection: Connection,
         connections: &mut BulkConnections,
+        has_keystrokes: bool,
     ) -> Option<(usize, bool)> {
         // A coarse burst may pass the kernel's window. If the kernel holds it back, its spacing halves the next one.
         if self.is_connection_full(connection, connections) && !self.controller.is_in_coarse_burst(now) {
-            let next = self.select_connection(now, connections).unwrap_or(connection);
+            let next = self.select_connection(now, connections, has_keystrokes).unwrap_or(connection);
             if self.is_connection_full(next, connections) {
                 self.controller.record_underuse();
-                connections.request_count(self.count_useful_connections(now, connection, connections));
+                connections.request_count(self.count_useful_connections(now, connection, connections, has_keystrokes));
             }
             return None;
         }
         let (size, is_report_due) = self.controller.poll_record(now, self.backlog_bytes > 0)?;
+        let is_report_due = is_report_due || (self.is_repairing(now) && self.controller.is_report_old(now));
         Some(match self.sender.count_free_bytes(connection) {
             0 => (size, is_report_due || !self.controller.is_awaiting_report()),
             free_bytes => (size.min(free_bytes), is_report_due || free_bytes <= size),
@@ -144,15 +170,33 @@ impl Outbound {
     }
 
     /// Called while the window of `connection` is the limit.
-    fn count_useful_connections(&self, now: Instant, connection: Connection, connections: &BulkConnections) -> u8 {
+    fn count_useful_connections(
+        &self,
+        now: Instant,
+        connection: Connection,
+        connections: &BulkConnections,
+        has_keystrokes: bool,
+    ) -> u8 {
         let open_count = connections.open.len();
         let burst_size = self.controller.window().min(self.backlog_bytes as f64 + INITIAL_WINDOW_BYTES / 2.0);
+        // The first is dialed at once. Beside keystrokes, two more make up for the interactive connection's window.
+        let min_count = if has_keystrokes && self.backlog_bytes >= MIN_TRANSFER_SIZE { MULTIPATH_COUNT } else { 1 };
         let stripe_count = match self.controller.get_path_rtt() < MIN_STRIPING_RTT || self.controller.is_cpu_busy() {
             true => 0,
-            false => ((burst_size / INITIAL_WINDOW_BYTES).ceil() as u8).min(connections.count_amortized()),
+            false => {
+                ((burst_size / INITIAL_WINDOW_BYTES).ceil() as u8).min(connections.count_amortized().max(min_count))
+            }
         };
         let max_count = match &self.controller {
             controller if controller.is_capped(now) => 0,
+            // Dials on a long path would otherwise end after a slow start does.
+            controller
+                if self.backlog_bytes < MIN_TRANSFER_SIZE
+                    && controller.is_path_long()
+                    && !controller.is_competing() =>
+            {
+                (controller.window() / INITIAL_WINDOW_BYTES).ceil() as u8
+            }
             _ if self.backlog_bytes < MIN_TRANSFER_SIZE => stripe_count,
             controller if controller.is_competing() => self.count_competing_connections(),
             // A slow start or a second round of dials would cost seconds.
@@ -169,11 +213,23 @@ impl Outbound {
         connection: Connection,
         header: RecordHeader,
         size: usize,
-        has_runs: bool,
+        runs: &[u8],
     ) {
         self.backlog_bytes = self.backlog_bytes.saturating_add(size);
         let record = self.controller.record_sent(now, size, header.is_report_requested);
-        self.sender.record_sent(connection, record, self.controller.get_rtt(), has_runs);
+        self.sender.record_sent(connection, record, self.controller.get_rtt(), !runs.is_empty());
+        if self.is_repairing(now) && !runs.is_empty() {
+            self.repairs.retain_record(header.sequence, connection, record, runs);
+        }
+    }
+
+    /// Whether records are lost at random, and a repeated one would delay no other. A longer flight has other gaps too.
+    fn is_repairing(&self, now: Instant) -> bool {
+        let controller = &self.controller;
+        now < self.multipath_until
+            && self.backlog_bytes < MIN_TRANSFER_SIZE
+            && controller.has_spare_capacity(now)
+            && controller.count_in_flight_bytes() < MAX_RETAINED_SIZE as f64
     }
 
     /// A short backlog is no contest for the bottleneck.
@@ -193,7 +249,7 @@ impl Outbound {
         pings: PingBaseline,
         connections: &BulkConnections,
     ) -> Result<(), Violation> {
-        let Self { sender, controller, .. } = self;
+        let Self { sender, controller, repairs, .. } = self;
         // On a shorter path a loss is repaired too soon to matter.
         if controller.get_path_rtt() >= MIN_RETRANSMISSION_DELAY && !report.is_cpu_saturated() {
             sender.expire_kernel_states();
@@ -219,6 +275,7 @@ impl Outbound {
         let margin = if report.is_cpu_saturated() { MIN_RETRANSMISSION_TIMEOUT } else { REORDERING_MARGIN };
         // So does one that has been descheduled. The connection that it reads first shows that pause as a rise in delay.
         let margin = margin + Duration::from_micros(report.delays.map_or(0, |delays| delays.max_rise).into());
+        repairs.apply_report(sender, newest.sent_at - margin);
         let max_hold_time = if controller.is_path_long() { rtt / 2 } else { Duration::ZERO };
         sender.find_late_records(newest.sent_at - (rtt / 4 + margin), max_hold_time);
         let is_alone = (connections.open.len() <= 1 || now >= self.multipath_until) && !report.is_cpu_saturated();
@@ -230,10 +287,13 @@ impl Outbound {
             let packet_count = (in_flight / PACKET_SIZE as f64).ceil() as u32;
             sender.suspect_loss(connection, newest.sent_at - spike, oldest.unwrap_or(newest), packet_count);
         }
-        report.delays.into_iter().for_each(|delays| controller.check_kept_rate(&newest, delays));
+        if let Some(delays) = report.delays {
+            controller.check_kept_rate(&newest, delays);
+            controller.seed_baseline(pings, delays);
+            controller.update_crowding(now, byte_count, delays);
+        }
         let delays = report.delays.filter(|_| spike.is_none());
         if let Some(delays) = delays {
-            controller.seed_baseline(pings, delays);
             controller.adapt_burst(report.cpu_use, &newest, delays);
         }
         if let Some(port) = report.port {
@@ -260,6 +320,9 @@ impl Outbound {
             let state = get_state(connection).filter(is_end_to_end);
             let loss = sender.apply_kernel_state(now, connection, state, controller.is_competing());
             loss.packet_count.into_iter().for_each(|count| controller.count_lost_packets(count));
+            if loss.first_record.is_some() || loss.packet_count > Some(0) {
+                controller.check_crowding(now, state.map(|state| state.rtt));
+            }
             if let Some(record) = loss.first_record {
                 controller.record_loss(now, &record);
                 has_loss = true;
@@ -278,11 +341,14 @@ impl Outbound {
     /// Returns whether the bulk connections have stalled. A report has preceded the pong.
     pub fn handle_pong(&mut self, now: Instant, ping_sent_at: Instant, rtt: Duration) -> bool {
         let previous_pong_at = std::mem::replace(&mut self.last_pong_at, now);
-        let Some(record) = self.sender.get_oldest_record().filter(|it| it.sent_at < ping_sent_at) else { return false };
+        let Some(record) = self.sender.get_oldest_record() else { return false };
         // Pongs come every second while a record is missing. After an outage, TCP's backoff can last as long again.
         let silence = now - previous_pong_at.max(record.sent_at);
         if silence > STALL_TIMEOUT {
             self.backoff_end = now + silence.min(MAX_BACKOFF);
+        }
+        if record.sent_at >= ping_sent_at {
+            return false;
         }
         let delay = Some(self.slowest_delivery.0.saturating_sub(rtt)).filter(|&delay| delay >= MIN_REPAIR_DELAY);
         let repair_time = (REPAIR_FACTOR * delay.unwrap_or_default()).min(MAX_REPAIR_TIME);
@@ -326,7 +392,7 @@ mod tests {
         let (mut outbound, sent_at) = (Outbound::new(RTT), Instant::ZERO + Duration::from_secs(100));
         for sequence in 0..100 {
             let header = RecordHeader { sequence, sent_at: 0, is_report_requested: false };
-            outbound.record_sent(sent_at, Connection::Bulk(0), header, PACKET_SIZE, true);
+            outbound.record_sent(sent_at, Connection::Bulk(0), header, PACKET_SIZE, &[0]);
         }
         (1..=40).find(|&second| {
             let (now, record_counts) = (sent_at + Duration::from_secs(second.into()), &[0, get_count(second)]);
@@ -346,7 +412,7 @@ mod tests {
         let (mut outbound, sent_at) = (Outbound::new(rtt), Instant::ZERO + Duration::from_secs(100));
         for (index, sent_at) in [(0, sent_at), (1, sent_at + interval)] {
             let header = RecordHeader { sequence: index.into(), sent_at: 0, is_report_requested: false };
-            outbound.record_sent(sent_at, Connection::Bulk(index), header, PACKET_SIZE, true);
+            outbound.record_sent(sent_at, Connection::Bulk(index), header, PACKET_SIZE, &[0]);
         }
         let (now, mut connections) = (sent_at + interval + rtt, BulkConnections::new(true));
         let delays = Some(Delays { min: 0, latest_above_min: 0, max_rise: max_rise_ms * 1000, burst_span: 0 });

@@ -53,6 +53,10 @@ impl BulkReceiver {
         if header.is_report_requested {
             self.requested_on = Some(connection);
         }
+        // A sender may repeat a record on another connection.
+        if (distance as i32) < 0 || self.early_records.has_record(distance as usize) {
+            *record = &mut [];
+        }
         if record.is_empty() {
             return Ok(());
         }
@@ -136,15 +140,21 @@ mod tests {
     }
 
     #[test]
-    fn early_records_must_be_new_paced_and_within_credit() {
+    fn a_repeated_record_is_discarded() {
+        let mut receiver = BulkReceiver::default();
+        let released = [0, 0, 2, 2, 1, 1, 2].map(|it| receive(&mut receiver, it, Lane::Bulk).unwrap());
+        assert_eq!(released, [vec![0], vec![], vec![], vec![], vec![1, 2], vec![], vec![]]);
+        assert_eq!(receiver.early_records.credited_count(), 0);
+    }
+
+    #[test]
+    fn early_records_must_be_paced_and_within_credit() {
         let receive_all = |sequences: &[u32], lane| {
             let mut receiver = BulkReceiver::default();
             sequences.iter().find_map(|&sequence| receive(&mut receiver, sequence, lane).err())
         };
         assert_eq!(receive_all(&[3, 2, 1, 0], Lane::Short), None);
         assert_eq!(receive_all(&[4], Lane::Bulk), Some(Violation::LinkCreditExceeded));
-        assert_eq!(receive_all(&[0, 0], Lane::Bulk), Some(Violation::LinkCreditExceeded));
-        assert_eq!(receive_all(&[2, 2], Lane::Bulk), Some(Violation::UnexpectedFrame));
         assert_eq!(receive_all(&[1], Lane::Interactive), Some(Violation::UnexpectedFrame));
     }
 }

@@ -75,6 +75,7 @@ struct Ledger {
     lost_count: u32,
     has_kernel_state: bool,
     last_reported: SentRecord,
+    reported_offset: u64,
 }
 
 impl Default for Ledger {
@@ -91,6 +92,7 @@ impl Default for Ledger {
             lost_count: 0,
             has_kernel_state: false,
             last_reported: SentRecord::default(),
+            reported_offset: 0,
         }
     }
 }
@@ -134,6 +136,7 @@ impl Ledger {
             newest = newest.into_iter().chain([record]).max_by_key(|record: &SentRecord| record.end_offset);
         }
         self.last_reported = newest.unwrap_or(self.last_reported);
+        self.reported_offset = self.reported_offset.max(self.last_reported.end_offset);
         Ok(newest)
     }
 
@@ -258,6 +261,22 @@ impl BulkSender {
     /// The oldest record on a bulk connection that no report has covered.
     pub fn get_oldest_record(&self) -> Option<SentRecord> {
         self.ledgers.iter().skip(1).filter_map(|ledger| ledger.records.front().copied()).min_by_key(|it| it.sent_at)
+    }
+
+    /// Returns the connections that lack a record from before `deadline`.
+    pub fn find_blocked_connections(&self, deadline: Instant) -> ConnectionSet {
+        let mut blocked = ConnectionSet::default();
+        for (index, ledger) in self.ledgers.iter().enumerate() {
+            if ledger.records.front().is_some_and(|record| record.sent_at < deadline) {
+                blocked.insert(Connection::from_index(index));
+            }
+        }
+        blocked
+    }
+
+    /// The connection's records have arrived up to this offset.
+    pub fn get_reported_offset(&self, connection: Connection) -> u64 {
+        self.ledgers[connection.index()].reported_offset
     }
 
     /// Asks for the kernel states of the connections that have records in flight.

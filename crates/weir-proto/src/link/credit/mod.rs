@@ -23,7 +23,7 @@ use crate::{
     budget::Reservation,
     link::LinkId,
     scheduler::QUANTUM,
-    window::{SATURATED_MIN_RTT, WindowEstimator},
+    window::{MIN_RTT, SATURATED_MIN_RTT, WindowEstimator},
     wire::{CELL_SIZE, Lane, RunHeader, Violation},
 };
 
@@ -38,8 +38,6 @@ const INITIAL_INTERACTIVE_WINDOW: u64 = count_cells(64 << 10);
 const CLIENT_IDLE_WINDOW: u64 = count_cells(16 << 10);
 /// A lane that drains at all gets one turn of the scheduler. With less it would fall behind the lanes that have one.
 const MIN_EARNED_WINDOW: u64 = QUANTUM as u64;
-/// Windows are sized for at least this RTT, which covers batching and scheduling delay on a fast link.
-const MIN_RTT: Duration = Duration::from_millis(4);
 /// A link stops taking turns this long after its last one.
 const TURN_IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 

@@ -37,10 +37,15 @@ pub(in crate::link) struct PingBaseline {
     /// With the newest delay. Both are in microseconds, include the offset between the clocks, and wrap.
     min: Option<(u32, u32)>,
     /// The RTT of the ping with the lowest delay.
-    rtt: Duration,
+    pub(super) rtt: Duration,
 }
 
 impl PingBaseline {
+    /// Whether the newest ping has met a long queue.
+    pub fn has_queue(&self) -> bool {
+        self.min.is_some_and(|(min, newest)| subtract_delays(newest, min) > MAX_ROUTE_CHANGE)
+    }
+
     pub fn record_delay(&mut self, delay: u32, rtt: Duration) {
         let (min, previous) = self.min.unwrap_or((delay, delay));
         let is_new_path = subtract_delays(delay, previous).abs() < FLAT_RANGE / 6.0;
@@ -81,6 +86,8 @@ pub(super) struct Baseline {
     /// The queue that a connector's port explains, and whether other traffic holds that.
     pub port_delay: f64,
     pub is_port_competing: bool,
+    /// `port_delay` is that of a crowded queue, and no other controller corrects the base.
+    pub is_crowded: bool,
     /// When `foreign_delay` last changed.
     changed_at: Instant,
     /// The lowest queueing delay since the last drain.
@@ -150,6 +157,11 @@ impl Baseline {
         is_longer
     }
 
+    /// Returns the queueing delay of a report without recording it.
+    pub fn measure_delay(&self, delays: Delays) -> f64 {
+        self.reference.map_or(0.0, |(sample, delay)| (delay + subtract_delays(delays.min, sample)).max(0.0))
+    }
+
     pub fn drain_end(&self) -> Instant {
         self.drain_end
     }
@@ -197,13 +209,15 @@ impl Baseline {
         if delay <= threshold + self.get_allowance() {
             (self.normal_in_flight, self.normal_at, self.observation) = (in_flight_bytes, now, None);
         } else if let Some(observation) = &mut self.observation {
+            // One report of a single record shows no spacing, which alone tells a slow link from a competitor.
+            let has_earlier_report = observation.min.is_finite();
             (observation.min, observation.max) = (observation.min.min(delay), observation.max.max(delay));
             observation.max_rise = observation.max_rise.max(f64::from(delays.max_rise) * 1e-6);
             if record.train_bytes > 0 {
                 observation.max_spacing = observation.max_spacing.max(f64::from(delays.latest_above_min) * 1e-6);
             }
             let duration = OBSERVATION_TIME.max(2.0 * estimator.get_round());
-            if (record.sent_at - observation.started_at).as_secs_f64() > duration {
+            if (record.sent_at - observation.started_at).as_secs_f64() > duration && has_earlier_report {
                 delay = self.finish_observation(now, delay);
             }
         } else if in_flight_bytes <= (BACKOFF_FRACTION * self.normal_in_flight).max(3.0 * PACKET) {
@@ -241,6 +255,9 @@ impl Baseline {
     fn record_drain(&mut self, now: Instant, delay: f64, estimator: &Estimator) -> f64 {
         // A small step leaves an observation the time to recognize a competitor.
         let mut rise = (self.min_delay - self.port_delay).clamp(0.0, MAX_ROUTE_CHANGE / 4.0);
+        if self.is_crowded {
+            rise = self.min_delay.min(FLAT_RANGE);
+        }
         if self.foreign_delay > 0.0 {
             if (delay - self.foreign_delay).abs() > FLAT_RANGE + estimator.get_target() {
                 self.changed_at = now;

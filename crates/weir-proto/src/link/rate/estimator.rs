@@ -15,6 +15,8 @@ const RATE_MEMORY: f64 = 2.0;
 const MAX_LEAD: f64 = 3.0;
 /// The first round of growth would queue a third of the target, and adds at least this part of the rate.
 const MIN_GROWTH: f64 = 0.01;
+/// Outside a start, growth pauses while a queue rises that has reached this part of the target.
+const FILLING_FRACTION: f64 = 0.25;
 /// Fast growth stops at this part of the rate that trains show.
 const TRAIN_MARGIN: f64 = 0.92;
 /// A queue of half an RTT, and at least this long, shows a drop in capacity. It is remembered for `FADE_MEMORY`.
@@ -88,6 +90,8 @@ pub(super) struct Estimator {
     growth: f64,
     /// A lower bound of the bottleneck's rate from recent trains, or 0.
     pub train_rate: f64,
+    /// The latest train's rate, which does not decay.
+    latest_train_rate: f64,
     /// The rounds that reports have covered since the last restart.
     round_count: f64,
     /// The last restart has kept a rate above the initial one.
@@ -111,6 +115,7 @@ impl Estimator {
             jitter,
             growth,
             train_rate,
+            latest_train_rate: 0.0,
             round_count: 0.0,
             is_rate_kept: false,
             is_bottleneck_hidden: false,
@@ -250,9 +255,15 @@ impl Estimator {
         let may_be_held =
             self.path_rtt > LONG_RTT && (has_headroom(1.5) || (self.growth == 1.0 && !sample.was_backlogged));
         let noise = if has_headroom(1.2) { (START_NOISE * self.path_rtt).min(MAX_SHARED_TARGET) } else { 0.0 };
+        // The rate already exceeds the capacity, and more growth would go unnoticed for another round.
+        let is_filling = rise > 0.0 && excess > FILLING_FRACTION * target && self.growth < 1.0;
         if (standing_excess > target + noise && !may_be_held) || self.rate > max_rate {
             self.growth = 0.0;
-        } else if excess < target + noise && sample.was_limited && self.rate < MAX_LEAD * self.delivered_rate {
+        } else if excess < target + noise
+            && !is_filling
+            && sample.was_limited
+            && self.rate < MAX_LEAD * self.delivered_rate
+        {
             self.grow_rate(sample.byte_count / round.max(self.get_rtt()), round_fraction);
         }
         if self.allowance > 0.0 && excess < target {
@@ -279,7 +290,7 @@ impl Estimator {
             if self.train_rate == 0.0 && self.allowance == 0.0 && !self.is_rate_kept {
                 self.rate = self.rate.min(train_rate);
             }
-            self.train_rate = self.train_rate.max(train_rate);
+            (self.train_rate, self.latest_train_rate) = (self.train_rate.max(train_rate), train_rate);
             // A start on a long path stays far below the capacity for long enough to meet random losses.
             let min_lead = MAX_LEAD.powi(if self.path_rtt > LONG_RTT { 2 } else { 1 });
             self.is_bottleneck_hidden = train_rate > min_lead * self.rate;
@@ -304,18 +315,18 @@ impl Estimator {
             MAX_RATE
         } else if self.path_rtt > LONG_RTT
             && self.rate * MAX_JITTER_TARGET > 2.0 * PACKET
-            && self.train_rate < TRAIN_MARGIN * self.delivered_rate
+            && self.train_rate.max(self.latest_train_rate) < TRAIN_MARGIN * TRAIN_MARGIN * self.delivered_rate
         {
             self.growth = self.growth.min(MAX_UNCHECKED_GROWTH);
             MAX_RATE
         } else {
-            // Other links may be starting too, so a round takes only a part of the headroom.
-            (self.train_rate - self.rate) * round_fraction
+            self.train_rate - self.rate
         };
         self.growth = self.get_min_growth().max(if headroom > 0.0 { self.growth } else { 0.0 });
         let is_far_below = self.growth == 1.0 && self.allowance == 0.0 && self.train_rate > FAR_HEADROOM * self.rate;
         let gain = if is_far_below { 2.0 } else { self.growth };
-        self.rate += (gain * reported_rate).min(headroom.max(MIN_GROWTH * reported_rate));
+        // Other links may be starting too, so a round takes only a part of the headroom.
+        self.rate += (gain * reported_rate).min((headroom * round_fraction).max(MIN_GROWTH * reported_rate));
         self.growth = (self.growth * round_fraction.exp2()).min(1.0);
     }
 }
@@ -340,6 +351,25 @@ mod tests {
             was_limited: true,
         };
         estimator.record_sample(&sample, f64::INFINITY);
+    }
+
+    #[test]
+    fn a_second_report_on_one_burst_does_not_end_the_start() {
+        let mut estimator = Estimator::new(0.15);
+        estimator.restart(true);
+        let sample = Sample {
+            rtt: 0.15,
+            queue_delay: 0.0,
+            latest_delay: 0.0,
+            train_bytes: 5.0 * PACKET,
+            max_rise: Some(0.0),
+            interval: 0.0,
+            byte_count: 5.0 * PACKET,
+            was_backlogged: false,
+            was_limited: true,
+        };
+        estimator.record_sample(&sample, f64::INFINITY);
+        assert_eq!(estimator.growth, 1.0);
     }
 
     #[test]

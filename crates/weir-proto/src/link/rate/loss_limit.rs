@@ -82,6 +82,11 @@ impl LossLimit {
         self.cap.map_or(f64::INFINITY, |cap| cap.get_rate(now))
     }
 
+    /// Whether more packets have been lost recently than a radio explains.
+    pub fn is_overloaded(&self) -> bool {
+        self.overload_count > OVERLOAD_SIZE
+    }
+
     pub fn lift_cap(&mut self) {
         self.cap = None;
     }
@@ -134,7 +139,7 @@ impl LossLimit {
             f64::INFINITY
         };
         self.overload_count = (self.overload_count.min(OVERLOAD_SIZE) + overload_count.min(max_count)).max(0.0);
-        let is_overloaded = self.overload_count > OVERLOAD_SIZE;
+        let is_overloaded = self.is_overloaded();
         let explained_count = CLUSTER_SIZE * self.random_rate.max(MIN_RANDOM_RATE) * byte_count / PACKET;
         self.excess_count = (self.excess_count - explained_count).max(0.0) + 1.0;
 

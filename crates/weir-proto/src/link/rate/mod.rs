@@ -9,6 +9,7 @@
 mod baseline;
 mod bottleneck;
 mod coarse_burst;
+mod crowding;
 mod estimator;
 mod loss_limit;
 mod pacer;
@@ -17,7 +18,13 @@ mod spread;
 
 use std::time::Duration;
 
-use self::{baseline::Baseline, estimator::Estimator, loss_limit::LossLimit, pacer::Pacer};
+use self::{
+    baseline::Baseline,
+    crowding::{Crowding, LossSample},
+    estimator::Estimator,
+    loss_limit::LossLimit,
+    pacer::Pacer,
+};
 pub(super) use self::{
     baseline::PingBaseline,
     port::{Membership, PortMembership},
@@ -55,7 +62,7 @@ const LATE_REPORT_MARGIN: f64 = 0.2;
 const FOLLOW_FRACTION: f64 = 0.9;
 /// A link of unknown capacity sends this many packets at once, unless its path is long and therefore likely to be slow.
 const FIRST_BURST_PACKETS: f64 = 6.0;
-const LONG_RTT: f64 = 0.25;
+pub(super) const LONG_RTT: f64 = 0.25;
 
 /// What a link has measured about the direction in which it sends.
 #[derive(Debug, Clone, Copy, Default, PartialEq)]
@@ -90,6 +97,11 @@ impl SentRecord {
     pub fn for_keepalive(sent_at: Instant) -> Self {
         Self { sent_at, ..Self::default() }
     }
+
+    /// It takes room in its connection's window, and the controller ignores it too.
+    pub fn for_repair(sent_at: Instant, size: usize) -> Self {
+        Self { sent_at, size: size as u32, ..Self::default() }
+    }
 }
 
 #[derive(Debug)]
@@ -97,6 +109,9 @@ pub(super) struct RateController {
     baseline: Baseline,
     estimator: Estimator,
     loss_limit: LossLimit,
+    crowding: Crowding,
+    /// As of the last record.
+    pub pings: PingBaseline,
     /// The last report has shown a step of delay that has been ignored.
     is_step_pending: bool,
     /// The backlog is longer than a reply or a frame.
@@ -127,6 +142,8 @@ impl RateController {
             baseline: Baseline::default(),
             estimator: Estimator::new(rtt.as_secs_f64()),
             loss_limit: LossLimit::default(),
+            crowding: Crowding::default(),
+            pings: PingBaseline::default(),
             is_step_pending: false,
             is_transfer: false,
             pacer: Pacer::new(),
@@ -168,6 +185,18 @@ impl RateController {
     /// Whether losses limit the rate.
     pub fn is_capped(&self, now: Instant) -> bool {
         self.loss_limit.get_rate(now) < self.estimator.rate
+    }
+
+    /// Whether nothing but the application limits the rate.
+    pub fn has_spare_capacity(&self, now: Instant) -> bool {
+        self.estimator.delivered_rate < FOLLOW_FRACTION * self.estimator.rate
+            && !self.loss_limit.is_overloaded()
+            && !(self.is_capped(now) || self.is_competing() || self.is_port_limited() || self.is_cpu_busy())
+    }
+
+    /// Whether the last request for a report is as old as it gets on a link that the controller limits.
+    pub fn is_report_old(&self, now: Instant) -> bool {
+        (now - self.last_requested.sent_at).as_secs_f64() >= self.estimator.get_round() / REPORTS_PER_ROUND
     }
 
     pub fn window(&self) -> f64 {
@@ -252,17 +281,23 @@ impl RateController {
     }
 
     fn resume(&mut self, now: Instant, has_backlog: bool) {
+        // A burst would overflow a crowded queue.
+        let max_bytes = self.crowding.get_rate().map_or(self.initial_window, |_| 0.0);
         if self.estimator.is_capacity_known() {
-            self.pacer.resume(INITIAL_WINDOW_BYTES.min(self.initial_window), self.estimator.get_capacity());
+            self.pacer.resume(INITIAL_WINDOW_BYTES.min(max_bytes), self.estimator.get_capacity());
         } else if !self.is_path_long() {
-            self.pacer.resume((FIRST_BURST_PACKETS * PACKET).min(self.initial_window), f64::INFINITY);
+            self.pacer.resume((FIRST_BURST_PACKETS * PACKET).min(max_bytes), f64::INFINITY);
         }
         self.estimator.resume();
         self.baseline.record_pause(self.estimator.path_rtt);
         // After a long pause the path may have changed.
         if self.is_idle(now) {
-            self.start_offset = self.last_reported.end_offset;
+            // The pause is no part of the first sample, whose delivered rate bounds the growth.
+            (self.start_offset, self.last_reported.sent_at) = (self.last_reported.end_offset, now);
             self.baseline.restart(now);
+            if !has_backlog {
+                self.crowding.restart(now, self.pings.has_queue());
+            }
             // A backlog has waited for reports, so the path has failed or slowed. Only on a long one is a start too costly.
             self.estimator.restart(!has_backlog || self.is_path_long());
         }
@@ -328,7 +363,10 @@ impl RateController {
 
     pub fn apply_allocation(&mut self, now: Instant, allocation: Allocation) {
         self.share_rate = allocation.share_rate.map_or(f64::INFINITY, |rate| rate.max(1).into());
-        self.baseline.port_delay = f64::from(allocation.queue_delay) * 1e-6;
+        if allocation.share_rate.is_some() {
+            (self.crowding, self.baseline.is_crowded) = (Crowding::default(), false);
+        }
+        self.baseline.port_delay = f64::from(allocation.queue_delay) * 1e-6 + self.crowding.get_slack();
         self.baseline.is_port_competing = allocation.is_competing;
         let packet_count = f64::from(allocation.initial_window);
         self.initial_window =
@@ -344,12 +382,13 @@ impl RateController {
         Duration::from_secs_f64(self.baseline.port_delay)
     }
 
+    /// Whether the link has a share of a port: a connector's, or one that it has found crowded.
     pub fn is_port_limited(&self) -> bool {
-        self.share_rate.is_finite()
+        self.get_port_rate().is_finite()
     }
 
     fn get_port_rate(&self) -> f64 {
-        self.share_rate * self.share_count
+        self.crowding.get_rate().unwrap_or(self.share_rate * self.share_count)
     }
 
     pub fn record_underuse(&mut self) {
@@ -369,9 +408,36 @@ impl RateController {
         self.loss_limit.count_lost_packets(packet_count);
     }
 
+    /// Checks whether a loss shows a crowded queue. `kernel_rtt` is that of the connection which has had it.
+    pub fn check_crowding(&mut self, now: Instant, kernel_rtt: Option<Duration>) {
+        // Until the first flight has arrived, the delivered rate is a guess.
+        let is_measured = (self.last_reported.end_offset - self.start_offset) as f64 > INITIAL_WINDOW_BYTES;
+        let sample = LossSample {
+            kernel_rtt: kernel_rtt.map(|rtt| rtt.as_secs_f64()),
+            // Reports that look like retransmissions let the estimate take in a full queue.
+            path_rtt: self.estimator.path_rtt.min(self.pings.rtt.as_secs_f64()),
+            delivered_rate: if is_measured { self.estimator.delivered_rate } else { 0.0 },
+        };
+        if self.share_rate.is_infinite() && self.crowding.record_loss(now, sample) {
+            self.baseline.port_delay = self.crowding.get_slack();
+            self.pacer.resume(0.0, 0.0);
+            self.set_limits(now, self.own_rate);
+        }
+    }
+
+    /// Called before [`Self::handle_report`], also for delays that look like a retransmission, as a crowded queue's do.
+    pub fn update_crowding(&mut self, now: Instant, byte_count: u64, delays: Delays) {
+        if self.share_rate.is_infinite() {
+            let delay = self.baseline.measure_delay(delays);
+            self.crowding.record_report(now, byte_count as f64, delay);
+            self.baseline.is_crowded = self.crowding.get_rate().is_some();
+            self.baseline.port_delay = self.crowding.get_slack();
+        }
+    }
+
     pub fn record_loss(&mut self, now: Instant, record: &SentRecord) {
-        // A keepalive has no offset or sending rate to estimate a limit from.
-        if record.size == 0 {
+        // A keepalive or a repair has no offset or sending rate to estimate a limit from.
+        if record.end_offset == 0 {
             return;
         }
         self.loss_limit.count_loss();

@@ -58,8 +58,9 @@ impl Pacer {
         self.bucket.spend((self.rate * seconds) as usize);
     }
 
+    /// A record needs one whole token, which a smaller bucket would never hold.
     fn get_bucket_size(&self) -> f64 {
-        self.rate * (2.0 * BURST_TIME + self.coarse_burst.get_slack())
+        (self.rate * (2.0 * BURST_TIME + self.coarse_burst.get_slack())).max(1.0)
     }
 
     fn get_current_rate(&self) -> f64 {

@@ -31,6 +31,10 @@ impl<T: Copy> LinkTable<T> {
         self.cpu.get_load(now)
     }
 
+    pub(crate) fn is_overload_sustained(&self, now: Instant) -> bool {
+        self.cpu.is_overload_sustained(now)
+    }
+
     pub(super) fn grant_credit_turns(&mut self, now: Instant) {
         while let Some(id) = self.turns.pop_link(now) {
             let Some(link) = self.links.get_mut(id) else { continue };

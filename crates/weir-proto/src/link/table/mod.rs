@@ -331,7 +331,7 @@ impl<T: Copy> LinkTable<T> {
         let Some(mut link) = self.links.remove(id) else { return };
         // A client replaces a link whose pong is late before it becomes silent.
         let is_stalled = reason == CloseReason::Silent || (!is_remote && link.liveness.is_awaiting_reply());
-        if is_stalled && link.is_dialer() && !link.is_silent() {
+        if is_stalled && link.is_dialer() && !link.has_long_queue() && !link.is_silent() {
             self.stalled_link = Some(id);
         }
         link.shares.clear(&mut self.accounts);
@@ -417,7 +417,9 @@ impl<T: Copy> LinkTable<T> {
             let link = self.links.get_mut(id)?;
             link.receiver.is_saturated = self.cpu.is_any_saturated(now);
             let result = link.read_item(now, connection, record, &mut self.accounts);
-            if let Ok(Some(Incoming::Cells { load: CpuLoad::Saturated | CpuLoad::Overloaded, .. })) = result {
+            if let Ok(Some(Incoming::Cells { load, .. })) = result
+                && load > CpuLoad::Normal
+            {
                 self.cpu.record_mark(now);
             }
             match result {
@@ -470,7 +472,9 @@ impl<T: Copy> LinkTable<T> {
             self.timers.schedule(id, &mut link.queued_deadline, link.bulk.get_retry_time().max(now));
         }
         // A share may have moved to the lane of the other connection, or of this one after that lane was served.
-        if std::mem::take(&mut link.shares.has_changed_lane) || link.bulk.connections.is_request_pending && !had_request
+        if std::mem::take(&mut link.shares.has_changed_lane)
+            || link.bulk.connections.is_request_pending && !had_request
+            || (!writer.is_empty() && link.bulk.get_repair_connection().is_some_and(|it| it != connection))
         {
             queue_transmit(&mut self.actions, id, link);
         }

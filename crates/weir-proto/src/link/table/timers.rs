@@ -71,6 +71,28 @@ impl<T: Copy> LinkTable<T> {
         });
     }
 
+    /// The link carries a session, so if it is long, it dials a bulk connection with its next record.
+    pub(crate) fn prepare_bulk_connection(&mut self, id: LinkId) {
+        if let Some(link) = self.links.get_mut(id) {
+            link.bulk.prepare_connection(link.min_rtt().unwrap_or_default());
+        }
+    }
+
+    /// For a client. The least delay of the recent pongs is the queue of its access link.
+    pub(crate) fn get_shared_delay(&self, now: Instant) -> Duration {
+        let since = now - 2 * HOUSEKEEPING_INTERVAL;
+        let delays = self.links.values().filter(|link| !link.is_overdue(now)).filter_map(|it| it.get_pong_delay(since));
+        delays.min().unwrap_or_default()
+    }
+
+    /// Lets a client's links that await a pong wait longer behind that queue.
+    pub(crate) fn update_shared_delay(&mut self, now: Instant) {
+        let delay = self.get_shared_delay(now);
+        for link in self.links.values_mut().filter(|link| link.liveness.is_awaiting_reply()) {
+            link.liveness.shared_delay = link.liveness.shared_delay.max(delay);
+        }
+    }
+
     /// Sends a keepalive on each bulk connection of the link, which closes if one is not reported.
     pub(crate) fn check_bulk_connections(&mut self, now: Instant, id: LinkId) {
         self.update_link(id, |link| {
@@ -94,9 +116,9 @@ impl<T: Copy> LinkTable<T> {
                 earliest_deadline = self.silence_suppressed_until;
             } else {
                 link.liveness.is_silent = true;
-                self.stalled_link = link.is_dialer().then_some(id).or(self.stalled_link);
+                self.stalled_link = (link.is_dialer() && !link.has_long_queue()).then_some(id).or(self.stalled_link);
                 if !link.silence_grace.is_zero() {
-                    let limit = link.liveness.get_probe_interval();
+                    let limit = link.liveness.get_probe_interval() * if link.has_long_queue() { 4 } else { 1 };
                     self.actions.push_back(Action::LimitRetransmissionTimeout(id, Some(limit)));
                     self.events.push_back((id, LinkEvent::Silent));
                 }
@@ -112,7 +134,7 @@ impl<T: Copy> LinkTable<T> {
         if now >= link.housekeeping_at || has_woken {
             link.receiver.is_saturated = self.cpu.is_any_saturated(now);
             link.do_housekeeping(now);
-            link.bulk.do_housekeeping(now);
+            link.bulk.do_housekeeping(now, link.liveness.is_silent);
             if let Some(port) = self.port.as_ref().filter(|_| link.bulk.is_port_limiting() || link.shares.has_usage) {
                 link.shares.update_spreads(now, link.bulk.is_port_limiting().then_some(port));
             }

@@ -1,6 +1,7 @@
 //! Asks a proxy auto-configuration (PAC) file which proxies lead to a target.
 
 mod download;
+mod runner;
 mod script;
 mod system;
 
@@ -22,10 +23,12 @@ use url::Url;
 
 pub use self::{
     download::{decode_text, parse_url},
+    runner::{enable_pac_processes, serve_pac_process},
     script::{Evaluation, run_script},
     system::has_desktop,
 };
 use self::{
+    runner::{Request, ScriptRunner},
     script::Lookups,
     system::{WPAD_URL, find_system_url},
 };
@@ -55,8 +58,7 @@ pub struct PacFile {
     url: Option<Url>,
     resolver: Arc<Resolver>,
     state: Mutex<State>,
-    /// A faulty script must not take a thread and its memory for each dial.
-    run_lock: Arc<tokio::sync::Mutex<()>>,
+    runner: ScriptRunner,
 }
 
 #[derive(Default)]
@@ -73,7 +75,7 @@ struct State {
 impl PacFile {
     pub fn new(url: &str, resolver: Arc<Resolver>) -> Result<Arc<Self>, ConfigError> {
         let url = (url != SYSTEM_PAC_URL).then(|| parse_url(url).ok_or(ConfigError::InvalidPacUrl)).transpose()?;
-        Ok(Arc::new(Self { url, resolver, state: Mutex::default(), run_lock: Arc::default() }))
+        Ok(Arc::new(Self { url, resolver, state: Mutex::default(), runner: ScriptRunner::default() }))
     }
 
     /// Returns the proxies for `target` in their order, with `None` for `DIRECT`. It is empty without a file.
@@ -142,10 +144,8 @@ impl PacFile {
     async fn evaluate_script(&self, script: &Arc<Script>, target: &Address) -> Result<Vec<Option<Address>>, String> {
         let mut lookups = Lookups::new();
         while lookups.len() <= MAX_LOOKUP_COUNT {
-            let permit = self.run_lock.clone().lock_owned().await;
-            let (script, target, known_lookups) = (script.clone(), target.clone(), lookups.clone());
-            let run = spawn_blocking(move || (run_script(&script.text, &target, known_lookups), permit).0);
-            let name = match run.await.map_err(|error| error.to_string())?? {
+            let request = Request { script: script.text.clone(), target: target.clone(), lookups: lookups.clone() };
+            let name = match self.runner.run_request(request).await? {
                 Evaluation::Routes(routes) => return Ok(routes),
                 Evaluation::NeedsLookup(name) => name,
             };

@@ -10,10 +10,11 @@ use std::{
 
 use ipnet::IpNet;
 use rquickjs::{CatchResultExt, Coerced, Context, Ctx, Function, Runtime, context::EvalOptions};
+use serde::{Deserialize, Serialize};
 
 use crate::Address;
 
-const RUN_TIMEOUT: Duration = Duration::from_secs(2);
+pub const RUN_TIMEOUT: Duration = Duration::from_secs(2);
 const MEMORY_LIMIT: usize = 64 << 20;
 /// A further entry of a result is ignored.
 const MAX_ROUTE_COUNT: usize = 8;
@@ -21,7 +22,7 @@ const MAX_ROUTE_COUNT: usize = 8;
 /// The answers for `dnsResolve`.
 pub type Lookups = BTreeMap<String, Option<IpAddr>>;
 
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Evaluation {
     /// The proxies in their order. `None` is `DIRECT`.
     Routes(Vec<Option<Address>>),

@@ -153,6 +153,29 @@ fn end_of_the_client_or_the_helper_resets_connections_and_frees_routes_and_dns()
 }
 
 #[test]
+fn idle_connections_end_after_the_helper_and_the_client_are_both_killed() {
+    require_lab!();
+    let (deployment, mut client) = start_site();
+    let listener = listen_on_all_addresses(&deployment.connector.host, 80);
+    for arguments in [&["tun", "restore"][..], &["tun", "serve", "--user", "root"]] {
+        let mut helper = start_helper(&client);
+        let connections = ["app.corp.example", "fd20::1"].map(|host| open_connection(&client, host, &listener));
+        client.pause();
+        helper.send_signal(Signal::KILL);
+        drop(helper);
+        client.kill();
+        wait_until("the device has gone", || !is_captured(&client, "10.20.0.1"));
+        let command = Process::spawn(&mut client.create_command(arguments));
+        for (mut application, _) in connections {
+            application.set_read_timeout(Some(TIMEOUT)).unwrap();
+            assert_eq!(application.read(&mut [0]).unwrap_err().kind(), io::ErrorKind::ConnectionAborted);
+        }
+        drop(command);
+        client.start();
+    }
+}
+
+#[test]
 fn another_user_and_a_foreign_page_are_refused() {
     require_lab!();
     let (deployment, client) = start_site();

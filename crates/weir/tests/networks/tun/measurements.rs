@@ -29,6 +29,8 @@ enum Load {
     UdpUpload,
 }
 
+const ALL_LOADS: &[Load] = &[Load::Nothing, Load::TcpDownload, Load::TcpUpload, Load::UdpDownload, Load::UdpUpload];
+
 fn format_delays(mut delays: Vec<Duration>) -> String {
     delays.sort();
     let get_quantile = |percent| delays.get(delays.len() * percent / 100).map_or(0, Duration::as_millis);
@@ -118,13 +120,13 @@ fn measure_load(laptop: &Host, site: &Host, listener: &TcpListener, load: Load) 
     })
 }
 
-fn measure_loads(name: &str, deployment: &Deployment, client: &HostedNode) {
+fn measure_loads(name: &str, deployment: &Deployment, client: &HostedNode, loads: &[Load]) {
     let (site, link) = (&deployment.connector.host, add_access_link(deployment, client, LinkConfig::default()));
     let listener = listen_on_all_addresses(site, 80);
     for loss in [0.0, 0.01] {
         let config: LinkConfig = format!("rate={RATE_MBIT} delay=40 queue=500 loss={loss}").parse().unwrap();
         [&link.forward, &link.reverse].iter().for_each(|link| link.set_config(config).unwrap());
-        for load in [Load::Nothing, Load::TcpDownload, Load::TcpUpload, Load::UdpDownload, Load::UdpUpload] {
+        for &load in loads {
             println!("{name}, loss {loss}, {}", measure_load(&client.host, site, &listener, load));
         }
     }
@@ -135,7 +137,15 @@ fn measure_loads(name: &str, deployment: &Deployment, client: &HostedNode) {
 fn measure_weir_on_a_hotel_link() {
     let (deployment, client) = start_site();
     let _helper = start_helper(&client);
-    measure_loads("Weir", &deployment, &client);
+    measure_loads("Weir", &deployment, &client, ALL_LOADS);
+}
+
+#[test]
+#[ignore = "a benchmark"]
+fn measure_only_udp_downloads() {
+    let (deployment, client) = start_site();
+    let _helper = start_helper(&client);
+    measure_loads("Weir", &deployment, &client, &[Load::UdpDownload]);
 }
 
 /// It has one hop instead of three relays, and its defaults apart from TCP on port 443 and `tcp-nodelay`.
@@ -165,5 +175,5 @@ fn measure_openvpn_on_a_hotel_link() {
     let _client = Process::spawn(&mut create_command(&client, &options));
     wait_until("the tunnel is up", || read_output(client.host.command("ip").arg("route")).contains(SERVICE_ADDRESS));
     thread::sleep(WARMUP_TIME);
-    measure_loads("OpenVPN", &deployment, &client);
+    measure_loads("OpenVPN", &deployment, &client, ALL_LOADS);
 }

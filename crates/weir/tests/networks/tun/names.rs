@@ -90,6 +90,22 @@ fn stopped_client_does_not_hold_public_names() {
 }
 
 #[test]
+fn stopped_helper_holds_no_name() {
+    require_lab!();
+    let (_deployment, client) = start_site();
+    start_hotel_dns(&client);
+    let mut helper = start_helper(&client);
+    helper.send_signal(Signal::STOP);
+    let socket = client.host.run(|| UdpSocket::bind("127.0.0.1:0").unwrap());
+    socket.connect("127.119.101.53:53").and_then(|()| socket.set_read_timeout(Some(TIMEOUT))).unwrap();
+    socket.send(b"\0\x07\x01\0\0\x01\0\0\0\0\0\0\x05hotel\x07example\0\0\x01\0\x01").unwrap();
+    let mut reply = [0; 512];
+    let size = socket.recv(&mut reply).unwrap();
+    assert!(reply[..size].ends_with(&HOTEL_ADDRESS));
+    assert!(is_synthetic(resolve_name(&client, "app.corp.example")));
+}
+
+#[test]
 fn first_lookup_finds_a_new_name_beside_a_listed_one() {
     require_lab!();
     for has_resolved in [false, true] {

@@ -9,8 +9,8 @@ use weir_proto::{
     wire::{CloseReason, Frame, Outcome, Reason},
 };
 use weir_sim::{
-    AccessLink, Direction, Expectation, Failure, Fault, HostId, Simulation, Source, StreamHandle, StreamPlan, Topology,
-    get_service_name,
+    AccessLink, Direction, Expectation, Failure, Fault, HostId, Simulation, Source, StallPattern, StreamHandle,
+    StreamPlan, Topology, get_service_name,
 };
 
 use crate::support::{raw_client::RawClient, *};
@@ -574,6 +574,58 @@ fn an_endpoint_that_a_partition_leaves_two_relays_resets_within_5_seconds() -> T
         cut_off_group(&mut simulation, &group)?;
         simulation.run_for(seconds(5))?;
         assert_eq!(list_outcomes(&simulation, group[0]), create_resets(Reason::TooFewRelays), "{role}");
+    }
+    Ok(())
+}
+
+/// Cuts the paths between `host` and each relay outside `minority`, in both directions.
+fn cut_off_from_majority(simulation: &mut Simulation, host: HostId, minority: &[HostId]) -> TestResult {
+    for relay in simulation.topology().select_hosts(Role::Relay).into_iter().filter(|it| !minority.contains(it)) {
+        simulation.inject_fault(Fault::CutPair(host, relay))?;
+        simulation.inject_fault(Fault::CutPair(relay, host))?;
+    }
+    Ok(())
+}
+
+fn assert_complete_after_recovery(simulation: &mut Simulation, case: &str) -> TestResult {
+    let hosts = [Role::Relay, Role::Client, Role::Connector].map(|role| simulation.topology().select_hosts(role));
+    inject_faults(simulation, &hosts.concat(), Fault::Recover)?;
+    simulation.run_until_closed(seconds(120))?;
+    let outcomes: Vec<_> = simulation.streams().iter().flat_map(|it| it.ends()).map(|end| end.outcome).collect();
+    assert_eq!(outcomes, [Some(Outcome::Complete); 6], "{case}");
+    Ok(())
+}
+
+/// The client hears only the minority, so it cannot refute a report. The connector hears both sides.
+#[test]
+fn relays_report_no_shortage_while_their_connector_reaches_others() -> TestResult {
+    for (seed, relay_count) in (0..12).zip([4, 6, 12].into_iter().cycle()) {
+        let (mut simulation, client) = start_workload(create_topology(relay_count), create_access_link(), seed)?;
+        let [entry, _, last, _] = simulation.get_path(get_first_handle(&simulation)).unwrap();
+        let minority = &[last, entry][..1 + seed as usize % 2];
+        minority.iter().chain([&client]).try_for_each(|&it| cut_off_from_majority(&mut simulation, it, minority))?;
+        simulation.run_for(seconds(25))?;
+        assert_complete_after_recovery(&mut simulation, &format!("seed {seed}"))?;
+    }
+    Ok(())
+}
+
+/// The minority has no connector. The client reaches every relay, and its dials take many seconds.
+#[test]
+fn a_starved_client_keeps_its_streams_while_its_entry_relays_are_cut_off_from_the_others() -> TestResult {
+    for seed in 0..24 {
+        let (mut simulation, client) = start_workload(create_topology(12), create_access_link(), seed)?;
+        let handle = get_first_handle(&simulation);
+        let minority = [0, 1].map(|index| simulation.get_subflow_path(handle, index).unwrap()[0]);
+        let connector = simulation.topology().select_hosts(Role::Connector)[0];
+        for relay in minority {
+            cut_off_from_majority(&mut simulation, relay, &minority)?;
+            simulation.inject_fault(Fault::CutPair(relay, connector))?;
+        }
+        let pattern = StallPattern { shortest: millis(500), longest: millis(1500), percent: 90 };
+        simulation.inject_fault(Fault::Stall(client, pattern, seconds(25)))?;
+        simulation.run_for(seconds(25))?;
+        assert_complete_after_recovery(&mut simulation, &format!("seed {seed}"))?;
     }
     Ok(())
 }

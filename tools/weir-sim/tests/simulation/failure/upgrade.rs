@@ -103,6 +103,27 @@ fn keystrokes_pause_for_one_build_and_each_end_reports_one_break() -> TestResult
     Ok(())
 }
 
+/// The predecessor's exit resets a connection that has unread input, which discards its `Close`.
+#[test]
+fn a_reset_that_precedes_the_announcement_is_reported_as_a_restart() -> TestResult {
+    let (mut simulation, client) = start_simulation(create_topology(6), 1)?;
+    let handle = simulation.add_stream(StreamPlan::keystrokes(client, 0, millis(20), 400));
+    simulation.run_for(seconds(4))?;
+    let (connector, relays) = (get_connector(&simulation), simulation.topology().select_hosts(Role::Relay));
+    let connections: Vec<_> = relays.into_iter().flat_map(|it| simulation.find_connections(it, connector)).collect();
+    simulation.inject_fault(Fault::StartSuccessor(connector))?;
+    simulation.run_for(ATTACH_TIME)?;
+    connections.into_iter().for_each(|(socket, _)| simulation.reset_socket(socket));
+    simulation.inject_fault(Fault::HandOver(connector))?;
+    simulation.run_until_idle(seconds(30))?;
+    for end in simulation.get_stream(handle).ends() {
+        let causes =
+            end.select_reports(ReportKind::Interrupted).map(|(_, report)| report.cause.clone().unwrap().reason);
+        assert_eq!(Vec::from_iter(causes), [Reason::ConnectorRestarting]);
+    }
+    Ok(())
+}
+
 #[test]
 fn idle_sessions_rebuild_over_two_seconds_unless_they_are_used_or_have_a_short_lease() -> TestResult {
     for (topology, is_spread) in [(create_topology(6), true), (create_strict_topology(6), false)] {

@@ -162,6 +162,16 @@ fn loss_does_not_cap_a_stream_that_leaves_capacity_spare() -> TestResult {
 }
 
 #[test]
+fn video_on_a_lossy_link_does_not_wait_for_retransmission_timeouts() -> TestResult {
+    for seed in 0..6 {
+        let delays = measure_writes("rate=5 delay=40 queue=500 loss=0.03", seed, 7500, millis(40), 600)?;
+        let p99 = delays[delays.len() * 99 / 100];
+        assert!(p99 < millis(400), "seed {seed}: {p99:?}");
+    }
+    Ok(())
+}
+
+#[test]
 fn rare_loss_does_not_limit_a_fast_long_path() -> TestResult {
     for seed in 0..3 {
         let (mut simulation, client, _) = start_typing("rate=100 delay=75 queue=100 loss=0.001", seed)?;

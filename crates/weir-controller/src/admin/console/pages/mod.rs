@@ -21,7 +21,7 @@ use super::{
     Reply,
     html::{Page, Tone, format_sentence, render_link, render_node_link, render_notice},
     route::{HOME_PATH, Parameters, Route},
-    session::Session,
+    session::ConsoleSession,
 };
 use crate::{
     account::Kind,
@@ -49,7 +49,7 @@ use query;
 /// One request of an admin who has logged in.
 pub(super) struct View<'a> {
     pub controller: &'a Controller,
-    pub session: &'a Session,
+    pub session: &'a ConsoleSession,
     pub snapshot: Arc<Snapshot>,
     pub parameters: Parameters,
     /// See [`Command::start_version`].

@@ -68,6 +68,7 @@ impl Engine {
                 stall: _,
                 needs_probe: _,
                 is_blocked: _,
+                busy_offset: _,
             } = channel;
             capture_channel(sender, receiver)
         };

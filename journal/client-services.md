@@ -1,0 +1,55 @@
+# A client holds only its own services
+
+**Decision.** Services are private records. A Merkle trie indexes them by group, name and host, and its root is a public record. A relay sends a client the services of its groups, with a proof that they are all and that the groups are its own. Any other name is looked up on demand, with a proof of presence or absence. [protocol.md](../docs/protocol.md#a-clients-services) has the format.
+
+## The problem
+
+One hash covered all public records, so a client could verify only the whole list. With 12,000 services that was 0.95 MB, or a minute at 128 kbit/s, and it showed every technician every host and policy.
+
+Four things rested on the whole list: `denied` differs from `unknown_service`, a denial names the groups that have access, the connector records the denied attempt, and a host of a denied service does not fall to an allowed wildcard.
+
+## Options
+
+Only the chosen ones were built. The other figures are estimates.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| What proves a subset | The paths of the records in the existing trie: 750 bytes for each service, and nothing shows an omission | One leaf for each group, which hashes its services' records |
+| Who hashes a group | Each relay: 12 ms for a change to a group of 12,000, or a trie of 70 bytes for each membership | The controller, in 13 to 15 ms. The hashes are records, so a relay applies a changed service in 0.13 to 0.18 ms at any size |
+| How a refusal stays true | A filter of all other names at each client: about 60 kB, and no site to send the open to. Asking any connector: that fails while its site is offline | A lookup at the entry relays. The open then goes to the service's own connector, as before |
+| A denied host under an allowed wildcard | Sending those services along, which discloses them | The wildcard's connector already refuses a name that leads elsewhere. The client then looks it up |
+| How a delta removes a service | Tombstones, which name every changed service. A list of the unchanged ones: 48 kB for a client with 12,000 | The 16-bit buckets of the changed services that the client may not use, or its whole list if that is shorter. The relay keeps no state |
+| Who says which groups a client has | The relay, as before. It could then claim none, and the TUN device would leave every real name to the hotel's DNS | A proof of the client's identity and user records, sent only when the groups change |
+
+Proofs of absence need a trie that hashes down to single leaves, so all three tries now do. They are still stored in buckets of 32, whose inner hashes are computed again for a proof: 0.05 ms for a lookup.
+
+A proof of absence shows a neighbor's path. If a query could name a path, a client could walk the trie, as with NSEC. So a query names the key, and the path is its hash.
+
+## Results
+
+`scripts/measure-client-directory`, with 12,000 services of one host name each. Real processes on loopback, three runs of each column. Bytes are those that the client's TCP connections received, including TLS and statuses.
+
+| | Before, with 100 allowed | After, with 100 | Before, with all | After, with all |
+|---|---|---|---|---|
+| Receiving the 12,000 | 962 kB | 10.0 to 10.2 kB | 1,022 kB | 1,022 to 1,023 kB |
+| The client's file | 952 kB | 12.7 to 12.8 kB | 1,011 kB | 1,011 to 1,012 kB |
+| Its anonymous memory, from 1.5 MiB | 14.5 MiB | 1.7 to 1.8 MiB | 13.4 to 14.3 MiB | 12.0 to 12.6 MiB |
+| One more service, of any group | 1.1 to 2.1 kB | Up to 2.4 kB | 1.1 kB | Up to 2.4 kB |
+| Refusing an unknown name | 0.7 kB | 2.7 to 4.7 kB | 0.7 kB | 2.7 to 4.7 kB |
+| Refusing a denied name | 1.0 kB | 2.7 to 4.0 kB | | |
+
+The memory with all services fell because tables now fill their nodes ([enrollment-rate.md](enrollment-rate.md#revocations-and-memory)).
+
+## Costs
+
+- The first refusal of a name takes one more round trip to the entry relays, and two more to a connector under an allowed wildcard. That connector also records an `unknown_service`, and while its site is offline the refusal is `site_offline`.
+- The entry relays learn hashes of the names that lead to none of the client's services. The client sends them only once its directory is current, so a new service that it may use is not disclosed. The TUN device looks up only `NAME.weir`.
+- The PAC file and the TUN device no longer capture the real names of other groups' services. So a grant reaches them as a new service does: a browser needs a restart, and an idle device up to 15 minutes for a name that public DNS answers or that lies in a new domain.
+- Whoever guesses a name, or an address near a subnet, still learns that service's record.
+- A client hashes all of its services after any service has changed: 0.1 ms for 100, and 11 ms for 12,000, on its event loop.
+
+## Wrong guesses
+
+- **The index is only memory.** A relay with 12,000 services grew from 27 to 46 MiB. The cause was older: it kept two separately built copies of the directory, and the index enlarged both.
+- **Keys need a larger query.** The limit went to 2 KiB, and the simulator's test of that limit failed. A query now holds the keys that fit in 1 KiB, and the next one the rest.
+- **Every signed directory can have a root.** The empty log's has version 0, which no update carries, so no network started.

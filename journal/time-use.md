@@ -1,0 +1,89 @@
+# Where the time goes at full size
+
+## Question
+
+The [two runs at full size](full-size.md) report totals over all hosts, and two starved hosts dominate them. One machine cannot show
+how 108 hosts of different speeds spend their time. So, with each host's CPU states sampled: in each phase and fault, when have half,
+90% and all of the hosts finished, what do they do until then, and why are the last ones last? The smallest test bed is the scenario's own
+108 hosts, with the shortened schedule.
+
+`weir-load report --time-use` gives the figures. CPU states are from `/proc/stat` and each process's own counters, once a second.
+
+## Before this round's last changes (a4364f9b)
+
+40,120 clients, 258,000 streams and 7.7 Gbit/s for a 2-minute peak, and then 13 faults. Hypervisors took 4 to 74% of a host's runnable
+time, 26% at the median. A host has finished a fault when 99% of its interrupted streams have resumed. Times are in seconds.
+
+| Phase | Limit, and how it is counted | Half of the hosts | 90% | Last | Relay hosts until the 90%: Weir's own code, its system calls, tunnels and controls, stolen, idle, % | Why the last were last |
+|---|---|---|---|---|---|---|
+| Open 95% of 250,000 streams | 77: the generator's schedule | 77 | 78 | 90 | 4, 4, 24, 21, 48 | A client host with 39% stolen |
+| A relay killed | 0.3: the close's way to the client, and a round trip on the standby | 1.3 | 2.7 | 8.5 | 8, 7, 38, 16, 31 | A connector that waited for a client host with 37% stolen and 6% idle |
+| A relay paused | 1.4: a heartbeat of 1 s, and the same | 2.8 | 3.0 | 4.6 | 7, 7, 37, 14, 35 | That client host |
+| A relay cut off from the others | 1.4 | 2.8 | 3.3 | 5.6 | 7, 6, 38, 13, 36 | A connector, half idle |
+| A relay throttled to 20 Mbit/s | None: its streams need not break | Over 15 | | | 8, 7, 39, 12, 34 | All alike: its circuits broke one by one |
+| A region of six relays cut off | 2.3: the heartbeat, and 7 round trips for a new link and circuit | 8.7 | 10.4 | 13.2 | 8, 7, 37, 14, 34 | That client host, and a connector's with 56% stolen |
+| All 48 connectors upgraded | 1.0: 7 round trips to attach and build | 6.1 | 8.5 | 10.3 | 10, 8, 39, 13, 31 | Hosts with over 40% stolen, and the ship's link |
+| Close every stream | 20: the schedule | 21 | 31 | 56 | 4, 4, 25, 14, 54 | More work: the ship's link drained its socket buffers |
+
+No role spent more than 0.2% of its time on disk. Connector hosts had about the relays' shares, with 23% for tunnels and test
+services. Client hosts spent 26% in their 2,000 clients and the generator, and 42% in an upgrade.
+
+| At the peak | Limit | Typical | Slowest 1% |
+|---|---|---|---|
+| A keystroke's added delay, ms | Plain TCP over the same hosts: 67, and 3,572 at p99 | 78 | 1,761 |
+| A 30 KB request on a new stream, ms | Two loaded round trips: 455 | 598 | 10,355 |
+| Relay CPUs for 7.7 Gbit/s | 11.0, at the [roofline](packet-cost.md) of 2.1 Gbit per CPU-second | 36.6 of 240 | |
+
+**What it says.**
+
+- **Keystrokes are at the test bed's limit.** Weir's is within 1.2 times plain TCP's delay. The tunnels take 2.4 times the relay's CPU time, and more
+  is stolen than the relay uses. Five client hosts with over 27% stolen had 46,000 of the peak's 57,000 interruptions, and plain TCP's p99 was up to 18 s on them.
+- **Recovery waits.** After a region's outage or an upgrade, the median host needs 4 to 6 times the limit while a third of all CPU time is idle. Most of
+  these streams are idle, and an idle session [defers its rebuild](handover.md#the-storm-of-handshakes) on purpose, so that those in use go first.
+- A relay's profile is flat: 47% of it is in the kernel, and no function has 5%. A client spends 14% on statuses and 8% on planning paths.
+
+**Wrong guess: a saturated client thread starves its keystrokes.** On three hosts, uninterrupted keystrokes of the ramp waited 5 to 11 s at the
+median, and their controls on the same thread 0.3 to 0.6 s. The generator was at fault. After each echo it waited for the client's worker to
+name the path, so a probe fell behind once a turn of the thread took longer than a keystroke's interval. With 400 probes on a thread that
+stalls 85% of the time, p99 was 8.0 s (4.3 to 10.2) beside the control's 1.3, and is 2.8 s (2.4 to 3.1) beside 1.9 without that wait. This is a correction of
+the measurement and no gain of the product. Earlier figures of late hosts include it.
+
+## After them
+
+The question: do the fixes for [minority partitions and long queues](breaks.md), one worker for each CPU and the corrected generator remove the
+losses and shorten the tails, and does the network stay calm through a peak of 10 minutes, which no run has held? That takes the same 108 hosts,
+and the scenario's full length.
+
+The build was 586c3207, which lacks only the law for [crowded links](crowded-links.md). The hosts were better, with 3 to 43% stolen and 11% at the median, and the
+generator is corrected. So the two tables differ for three reasons, and neither shows a change's own gain. [The manual](../docs/performance/network.md) has the run's
+other figures. It cost 270 core-hours.
+
+| Phase | Limit | Half of the hosts | 90% | Last | Relay hosts until the 90%, as above | Why the last were last |
+|---|---|---|---|---|---|---|
+| Open 95% of 250,000 streams | 77 | 77 | 77 | 79 | 4, 3, 27, 9, 56 | A slower machine: a client host with 28% stolen |
+| A relay killed | 0.3 | 1.2 | 5.2 | 14.6 | 8, 7, 41, 8, 36 | Half-idle connectors, probably waiting for that host, which had 7% idle. Another relay's kill took 1.2, 1.4 and 2.4 |
+| A relay paused | 1.4 | 2.8 | 3.0 | 3.8 | 8, 7, 42, 8, 36 | That host |
+| A relay cut off from the others | 1.4 | 2.7 | 3.1 | 5.9 | 8, 7, 43, 5, 37 | That host |
+| A relay throttled to 20 Mbit/s | None | 10.4 | 12.0 | 12.3 | 8, 7, 42, 8, 35 | All alike |
+| A region of six relays cut off | 2.3 | 8.0 | 10.0 | 10.6 | 9, 7, 41, 10, 33 | Half-idle connectors, waiting for clients' rebuilds |
+| All 48 connectors upgraded | 1.0 | 3.9 | 6.5 | 13.2 | 9, 7, 43, 7, 34 | Three connector hosts with a third or more idle. Not traced |
+| Close every stream | 20 | 21 | 28 | 44 | 5, 4, 30, 6, 54 | More work: the three hosts behind access links |
+
+| At the peak of 10 minutes | Limit | Typical | Slowest 1% |
+|---|---|---|---|
+| A keystroke's added delay, ms | Plain TCP: 32, and 1,303 at p99 | 33 | 393 |
+| A 30 KB request on a new stream, ms | 322 | 410 | 2,359 |
+| Relay CPUs for 8.05 Gbit/s | 11.5 | 34.3 of 240 | |
+
+No stream was lost, against 7. Failed opens fell from 356 to 84 in twice the time, and an upgrade's interruptions that named a failed link from about 30% to 7%.
+
+## What stands in the way
+
+| Within twice the limit? | Obstacle | Measurement |
+|---|---|---|
+| Opening, keystrokes and typical requests: yes | | |
+| A silent relay: just, at the median | A link counts as silent after 1.7 s, so that a packet can be lost twice | Reports came after 1.95 s at p50, and streams resumed 0.25 s later |
+| A killed relay and an upgrade: 4 times | Idle sessions spread their rebuilds on purpose | A kill was reported after 0.1 s. In the upgrade, interrupted keystrokes waited 1.8 s at p99 and all streams 4.1 |
+| A region: 3.5 times | Not isolated. The remaining relays' hosts take the region's packets, and then fall silent themselves | 139,000 streams were interrupted by silent client links in the three minutes around it, which include the rolling restart. Retransmissions rose twelvefold |
+| Relay CPU: 3 times | [Wakeups and packets](packet-cost.md#fourth-round) at a low load for each core | Half of a relay's time is in the kernel. The tunnels take three times as much again, so this test bed would not show a gain |
+| A calm peak: no | A queue of over 1.7 s at a host looks like a hung relay, which must be reported | 92,000 interruptions, all but 22 on ten client hosts. Seven of those had 97% of them, and a plain TCP p99 of 1.4 to 9.4 s |
