@@ -216,6 +216,7 @@ impl Relay {
         self.continue_sweeps(now);
         // A dial may reuse the slot of a link that was closed above, so that link's state must be removed first.
         self.process_link_events(now);
+        self.adopt_answering_links(now);
         if self.worker_index == 0 {
             self.maintain_gossip_links(now);
             self.observe_relays(now);

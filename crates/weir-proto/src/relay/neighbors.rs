@@ -78,6 +78,8 @@ pub(super) struct Neighbor {
     pub silent_since: Option<Instant>,
     /// How its last admitted link ended, until it has another.
     pub loss: Option<LinkLoss>,
+    /// When `link` was last cleared.
+    released_at: Instant,
     backoff: Backoff,
 }
 
@@ -285,6 +287,21 @@ impl Relay {
         self.send_gossip(now, id);
     }
 
+    /// Gives each neighbor that lacks a working link any link that has answered since. Runs on every tick.
+    ///
+    /// A relay cannot dial a connector, and a connector does not replace a link that answers.
+    pub(super) fn adopt_answering_links(&mut self, now: Instant) {
+        for &id in &self.infrastructure_links {
+            if let Some(link) = self.links.get(id).filter(|link| link.is_welcomed() && !link.is_overdue(now))
+                && let Some(neighbor) = self.neighbors.get_mut(&link.peer().name)
+                && (neighbor.is_down || neighbor.link.is_none())
+                && link.get_answered_ping_time() >= Some(neighbor.released_at)
+            {
+                *neighbor = Neighbor { link: Some(id), ..Neighbor::default() };
+            }
+        }
+    }
+
     pub(super) fn share_unreachable_relays(&self) {
         let relays = self.directory.iter().flat_map(|directory| select_unreachable_relays(&self.neighbors, directory));
         *self.shared.unreachable_relays.lock() = relays.cloned().collect();
@@ -408,6 +425,7 @@ impl Relay {
             self.infrastructure_links.iter().for_each(|&id| self.links.check_bulk_connections(now, id));
         }
         let Some(neighbor) = self.neighbors.get_mut(name).filter(|neighbor| neighbor.link == Some(id)) else { return };
+        neighbor.released_at = now;
         let is_alternative = |link: &Link<_>| {
             link.peer().name == *name
                 && link.is_welcomed()

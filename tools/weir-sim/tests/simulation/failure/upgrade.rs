@@ -8,10 +8,12 @@ use weir_proto::{
         ReportKind,
         snapshot::{PhaseSnapshot, Snapshot, StateSnapshot},
     },
+    relay::Relay,
     wire::{Outcome, Reason},
 };
 use weir_sim::{
-    Application, Direction, FIRST_UPGRADE_SEED, Fault, HostId, Simulation, Source, StreamPlan, explore_seeds,
+    Application, Direction, FIRST_UPGRADE_SEED, Fault, HostId, Simulation, Source, StallPattern, StreamPlan,
+    explore_seeds,
 };
 
 use crate::support::*;
@@ -239,4 +241,29 @@ fn the_sample_of_format_1_decodes() {
     let socket = first.streams[0].socket.as_ref().unwrap();
     assert_eq!(socket.flow.as_ref().unwrap().received_part[..], [0, 9, 1]);
     assert_eq!((socket.peer_address, socket.has_sent_fin), ("10.0.0.5:22".parse().ok(), true));
+}
+
+/// The old process stops its workers for the handover, so its links are overdue when those of the standby close.
+#[test]
+fn every_relay_uses_the_old_process_again_after_a_failed_upgrade() -> TestResult {
+    for (seed, pause) in (0..24).map(|seed| (seed, millis(200 + 100 * seed))) {
+        let mut topology = create_topology(6);
+        topology.relay_config.worker_count = 1 + seed as u8 % 3;
+        let (mut simulation, client) = start_simulation(topology, seed)?;
+        let connector = get_connector(&simulation);
+        simulation.inject_fault(Fault::StartSuccessor(connector))?;
+        simulation.run_for(seconds(2))?;
+        let pattern = StallPattern { shortest: pause, longest: pause, percent: 99 };
+        simulation.inject_fault(Fault::Stall(connector, pattern, pause))?;
+        simulation.run_for(pause - millis(50))?;
+        simulation.inject_fault(Fault::KillSuccessor(connector))?;
+        simulation.run_for(seconds(3))?;
+        let name = simulation.topology().get_name(connector).clone();
+        let count_links = |relay: &Relay| relay.list_peer_rtts().iter().filter(|(peer, _)| *peer == name).count();
+        assert_eq!(sum_over_relays(&simulation, count_links), 6 * (1 + seed as usize % 3), "pause = {pause:?}");
+        let handle = simulation.add_stream(StreamPlan::download(client, 0, 1000));
+        simulation.run_for(seconds(1))?;
+        assert!(simulation.get_stream(handle).is_complete(), "pause = {pause:?}");
+    }
+    Ok(())
 }
