@@ -173,7 +173,8 @@ pub(crate) struct Invitation {
     pub device: Option<Name>,
     /// Not above the version of the log entry that issued the token.
     pub serial_number: u64,
-    /// They replace the account's when the token is used.
+    /// They replace the account's when the token is used, unless a later command names groups. Only a token for one
+    /// device of an enrolled technician has them, and any token of an enrolled technician from an earlier release.
     pub groups: Option<Vec<GroupId>>,
     pub secret_hash: [u8; 32],
     pub expires_at: UnixSeconds,
@@ -197,6 +198,8 @@ pub(crate) struct AppendedFields {
     /// For each device.
     is_signed_in: Vec<bool>,
     provider: Option<Box<ProviderLink>>,
+    /// False in a record that needs [`Account::adopt_token_groups`].
+    has_own_groups: bool,
 }
 
 impl AppendedFields {
@@ -205,6 +208,7 @@ impl AppendedFields {
             issuers: account.invitations.iter().map(|it| it.issuers.clone()).collect(),
             is_signed_in: account.devices.iter().map(|it| it.is_signed_in).collect(),
             provider: account.provider.clone(),
+            has_own_groups: true,
         }
     }
 
@@ -212,6 +216,9 @@ impl AppendedFields {
         account.invitations.iter_mut().zip(self.issuers).for_each(|(it, issuers)| it.issuers = issuers);
         account.devices.iter_mut().zip(self.is_signed_in).for_each(|(it, flag)| it.is_signed_in = flag);
         account.provider = self.provider;
+        if !self.has_own_groups {
+            account.adopt_token_groups();
+        }
     }
 }
 
@@ -257,23 +264,23 @@ impl Account {
 
     /// Returns the groups that its credentials have: its own, and those of its grants.
     pub fn get_effective_groups(&self) -> Vec<GroupId> {
-        let mut groups: Vec<_> =
-            self.get_intended_groups().iter().copied().chain(self.grants.iter().map(|it| it.group)).collect();
+        let mut groups: Vec<_> = self.groups.iter().copied().chain(self.grants.iter().map(|it| it.group)).collect();
         groups.sort_unstable();
         groups.dedup();
         groups
     }
 
-    /// Returns the groups that the account has, or without a device those that its newest token brings.
-    pub fn get_intended_groups(&self) -> &[GroupId] {
-        self.get_group_setting().0
-    }
-
-    /// Like [`Self::get_intended_groups`], with the version at which an admin set them.
-    pub fn get_group_setting(&self) -> (&[GroupId], u64) {
-        let mut tokens = self.invitations.iter().rev().filter(|_| self.devices.is_empty());
-        let setting = tokens.find_map(|it| Some((it.groups.as_deref()?, it.serial_number)));
-        setting.unwrap_or((&self.groups, self.groups_version))
+    /// Converts an account of an earlier release, which stored the groups of `invite` only in the token. Without a
+    /// device, those of the newest token were the account's. A token's groups that a later command has replaced end.
+    pub fn adopt_token_groups(&mut self) {
+        let Some(index) = self.invitations.iter().rposition(|it| it.groups.is_some()) else { return };
+        let Invitation { groups, serial_number, .. } = self.invitations[index].clone();
+        self.invitations.iter_mut().for_each(|invitation| invitation.groups = None);
+        if self.devices.is_empty() {
+            (self.groups, self.groups_version) = (groups.unwrap_or_default(), serial_number);
+        } else if serial_number >= self.groups_version {
+            self.invitations[index].groups = groups;
+        }
     }
 
     /// It also replaces the groups of the unused tokens.
@@ -291,10 +298,21 @@ impl Account {
     }
 
     pub fn revoke(&mut self, version: u64) {
-        let (groups, groups_version) = self.get_group_setting();
-        (self.groups, self.groups_version) = (groups.to_vec(), groups_version);
         (self.is_revoked, self.revocation_version) = (true, version);
         (self.devices, self.invitations, self.grants) = Default::default();
+    }
+}
+
+impl Invitation {
+    pub fn get_device_name(&self) -> Name {
+        self.device.clone().unwrap_or_else(Device::get_default_name)
+    }
+
+    /// Returns whether this token voids `other`, which is unused: an earlier one for a device that this one replaces.
+    pub fn is_successor_of(&self, other: &Self) -> bool {
+        other.used_generation.is_none()
+            && other.serial_number < self.serial_number
+            && self.device.as_ref().is_none_or(|device| *device == other.get_device_name())
     }
 }
 

@@ -16,7 +16,7 @@ use crate::{
     account::{Account, Device, Invitation, Kind},
     controller::{Controller, LOCAL_ACTOR},
     error::{Error, refuse_input},
-    identities::{Invitee, check_group_count},
+    identities::Invitee,
     transaction::{Transaction, WriteMode},
 };
 
@@ -30,7 +30,7 @@ pub struct MintRequest {
 /// A device to add to an account.
 pub(crate) struct NewDevice<'a> {
     pub kind: Kind,
-    /// With `None` the account keeps its groups.
+    /// With `None` the account keeps its groups. Otherwise `name` is `None`.
     pub groups: Option<Vec<GroupId>>,
     /// The device that it replaces, if there is one of that name. With `None` it replaces all.
     pub name: Option<&'a Name>,
@@ -171,15 +171,22 @@ impl Transaction<'_> {
         if self.now >= invitation.expires_at {
             return Err(Refusal::TokenExpired);
         }
-        check_group_count(invitation.groups.as_ref().map_or(0, |groups| groups.len() + account.grants.len()))
-            .map_err(|it| refuse_input(None, it))?;
+        let mut account = account.clone();
+        // A merge or an earlier release can leave such tokens.
+        account.invitations.retain(|it| !invitation.is_successor_of(it));
         let Invitation { device, groups, is_replacement, secret_hash, .. } = invitation;
+        if let Some(groups) = groups {
+            account.set_groups(groups, self.entry.version);
+            self.set_memberships(name, account, None)?;
+        } else {
+            self.accounts.insert(name.clone(), Arc::new(account));
+        }
         let generation = self.create_generation(name);
         self.add_device(
             name,
             NewDevice {
                 kind,
-                groups,
+                groups: None,
                 name: device.as_ref(),
                 generation,
                 keys: *keys,
@@ -189,7 +196,7 @@ impl Transaction<'_> {
         );
         let account = Arc::make_mut(self.accounts.get_mut(name).expect("the account has just got a device"));
         for invitation in account.invitations.iter_mut().filter(|it| it.secret_hash == secret_hash) {
-            (invitation.used_generation, invitation.groups, invitation.issuers) = (Some(generation), None, Vec::new());
+            (invitation.used_generation, invitation.issuers) = (Some(generation), Vec::new());
         }
         self.create_credential(name, generation)
     }
@@ -201,8 +208,7 @@ impl Transaction<'_> {
         let is_replaced = |device: &mut Device| device_name.is_none_or(|name| device.name == *name);
         let replaced: Vec<_> = account.devices.extract_if(.., is_replaced).map(|it| it.generation).collect();
         account.invitations.retain(|it| it.used_generation.is_none_or(|used| !replaced.contains(&used)));
-        let (is_alone, has_new_groups) =
-            (account.devices.is_empty(), groups.as_ref().is_some_and(|groups| *groups != account.groups));
+        let is_alone = account.devices.is_empty();
         account.provider.take_if(|_| kind != Kind::Technician);
         (account.kind, account.is_revoked) = (kind, false);
         if let Some(groups) = groups {
@@ -230,9 +236,6 @@ impl Transaction<'_> {
             self.contents.identities.insert(name.clone(), IdentityOverride { minimum_generation: generation, groups });
         } else if !is_alone {
             replaced.iter().for_each(|generation| self.contents.revoke_device(name, *generation));
-            if has_new_groups {
-                self.publish_groups(name, &account);
-            }
         }
         self.set_node_keys(name, Some(keys));
         let detail = kind.as_str().to_owned() + &device_name.map(|it| format!(", device {it}")).unwrap_or_default();

@@ -168,7 +168,10 @@ impl LogEntry {
 
 #[cfg(test)]
 mod tests {
+    use weir_directory::GroupId;
+
     use super::*;
+    use crate::account::{Device, Invitation, Kind};
 
     #[test]
     fn appended_fields_and_unknown_records_are_skipped_unless_they_are_critical() {
@@ -183,12 +186,53 @@ mod tests {
 
     #[test]
     fn account_record_without_the_appended_fields_is_decoded() {
-        let (name, account) = ("ada".parse::<Name>().unwrap(), Account::new(crate::account::Kind::Technician));
+        let (name, account) = ("ada".parse::<Name>().unwrap(), Account::new(Kind::Technician));
         let value = Some(encode(&(&name, Some(&account))).into());
         let entry = LogEntry::decode(&encode(&(
             1u64,
             [Record { kind: 0, is_critical: true, key: [].into(), value }].as_slice(),
         )));
         assert_eq!(entry.unwrap().accounts[0].1.as_deref(), Some(&account));
+    }
+
+    #[test]
+    fn groups_of_an_earlier_releases_tokens_are_converted_once() {
+        let create_token = |serial_number: u32| Invitation {
+            device: Some(format!("device-{serial_number}").parse().unwrap()),
+            serial_number: serial_number.into(),
+            groups: Some(vec![GroupId(serial_number as _)]),
+            secret_hash: [0; 32],
+            expires_at: 0,
+            command_id: 0,
+            seed_id: 0,
+            is_replacement: false,
+            used_generation: None,
+            issuers: Vec::new(),
+        };
+        let decode_account = |value: Vec<u8>| {
+            let record = Record { kind: 0, is_critical: true, key: [].into(), value: Some(value.into()) };
+            LogEntry::decode(&encode(&(1u64, vec![record]))).unwrap().accounts.remove(0).1.unwrap()
+        };
+        let name: Name = "ada".parse().unwrap();
+        for (device_count, groups_version, expected_group, is_deferred) in
+            [(0, 1, 4, false), (1, 1, 1, true), (1, 5, 1, false)]
+        {
+            let account = Account {
+                groups: vec![GroupId(1)],
+                groups_version,
+                devices: vec![Device::create_unrecorded(1, None); device_count],
+                invitations: vec![create_token(3), create_token(4)],
+                ..Account::new(Kind::Technician)
+            };
+            // The issuers, the login flags and the provider's link.
+            let converted = decode_account(encode(&(&name, Some(&account), [0u8; 3])));
+            assert_eq!(converted.groups, [GroupId(expected_group)]);
+            assert_eq!(
+                Vec::from_iter(converted.invitations.iter().map(|it| it.groups.is_some())),
+                [false, is_deferred]
+            );
+            let account = Arc::new(account);
+            assert_eq!(decode_account(encode(&AccountRecord(name.clone(), Some(account.clone())))), account);
+        }
     }
 }

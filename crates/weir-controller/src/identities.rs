@@ -1,6 +1,9 @@
 //! What an admin does to accounts and their devices: regroup, grant, revoke and list.
 
-use std::{collections::HashMap, sync::Arc};
+use std::{
+    collections::{HashMap, HashSet},
+    sync::Arc,
+};
 
 use serde::{Deserialize, Serialize};
 use weir_directory::{Contents, GroupId, IdentityOverride, Name, PublicKeys, UnixSeconds};
@@ -198,7 +201,7 @@ impl Inventory {
         };
         let mut devices: Vec<_> = account.devices.iter().map(summarize_device).collect();
         for invitation in account.invitations.iter().filter(|invitation| invitation.used_generation.is_none()) {
-            let device = invitation.device.clone().unwrap_or_else(Device::get_default_name);
+            let device = invitation.get_device_name();
             let state =
                 if invitation.expires_at > self.now { IdentityState::Invited } else { IdentityState::TokenExpired };
             if devices.iter().all(|it| it.device != device) {
@@ -235,7 +238,7 @@ impl Transaction<'_> {
     pub fn set_grant(&mut self, name: &Name, group: &Name, expires_at: Option<UnixSeconds>) -> Result<(), Refusal> {
         let mut account = self.require_technician(name, None)?;
         let id = resolve_groups(&self.contents, std::slice::from_ref(group)).map_err(|it| refuse_input(None, it))?[0];
-        if account.get_intended_groups().contains(&id) && expires_at.is_some() {
+        if account.groups.contains(&id) && expires_at.is_some() {
             let message = format!("{name:?} is in {group:?} without a time limit; remove it with `set-groups` first");
             return Err(refuse_input(None, message));
         }
@@ -269,8 +272,18 @@ impl Transaction<'_> {
         }
     }
 
-    pub fn set_memberships(&mut self, name: &Name, account: Account, line: Option<u64>) -> Result<(), Refusal> {
-        check_group_count(account.get_effective_groups().len()).map_err(|message| refuse_input(line, message))?;
+    /// Refuses more than [`MAX_GROUP_COUNT`] groups. If `account` has more, it first drops those that `apply` has removed.
+    pub fn enforce_group_limit(&self, account: &mut Account) -> Result<(), String> {
+        if account.get_effective_groups().len() > MAX_GROUP_COUNT {
+            let ids: HashSet<_> = self.contents.groups.iter().map(|(_, id)| *id).collect();
+            account.groups.retain(|id| ids.contains(id));
+            account.grants.retain(|grant| ids.contains(&grant.group));
+        }
+        check_group_count(account.get_effective_groups().len())
+    }
+
+    pub fn set_memberships(&mut self, name: &Name, mut account: Account, line: Option<u64>) -> Result<(), Refusal> {
+        self.enforce_group_limit(&mut account).map_err(|message| refuse_input(line, message))?;
         if account.devices.is_empty()
             || self.get_account(name).is_none_or(|it| it.get_effective_groups() != account.get_effective_groups())
         {
@@ -313,7 +326,7 @@ impl Transaction<'_> {
     pub fn revoke_device(&mut self, name: &Name, device_name: &Name) -> Result<(), Refusal> {
         let mut account = self.require_technician(name, None)?;
         let revoked: Vec<_> = account.devices.extract_if(.., |device| device.name == *device_name).collect();
-        let is_match = |it: &mut Invitation| it.device.clone().unwrap_or_else(Device::get_default_name) == *device_name;
+        let is_match = |it: &mut Invitation| it.get_device_name() == *device_name;
         if account.invitations.extract_if(.., is_match).count() + revoked.len() == 0 {
             let message =
                 format!("{name:?} has no device named {device_name:?}; `weir admin devices {name}` lists them");
@@ -343,7 +356,7 @@ impl Transaction<'_> {
 
     /// Returns the groups that a technician's new token keeps, unless they are not known.
     pub fn find_groups(&self, name: &Name) -> Option<&[GroupId]> {
-        self.get_account(name).map(Account::get_intended_groups).filter(|groups| *groups != UNKNOWN_GROUPS)
+        self.get_account(name).map(|account| &account.groups[..]).filter(|groups| *groups != UNKNOWN_GROUPS)
     }
 
     /// A name in the topology is a relay or a connector, and any other a technician.
@@ -368,7 +381,7 @@ fn resolve_groups(contents: &Contents, names: &[Name]) -> Result<Vec<GroupId>, S
     check_group_count(groups.len()).map(|()| groups)
 }
 
-pub(crate) fn check_group_count(count: usize) -> Result<(), String> {
+fn check_group_count(count: usize) -> Result<(), String> {
     if count > MAX_GROUP_COUNT { Err(format!("{count} groups exceed the limit of {MAX_GROUP_COUNT}")) } else { Ok(()) }
 }
 

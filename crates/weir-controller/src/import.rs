@@ -94,6 +94,7 @@ pub(crate) async fn load_earlier_state(connection: &mut AnyConnection, key_file:
         }
         add_invitation(&mut accounts, &row, &directory)?;
     }
+    accounts.values_mut().for_each(Account::adopt_token_groups);
     snapshot.accounts = accounts.into_iter().map(|(name, account)| (name, Arc::new(account))).collect();
     reconcile_accounts(&mut snapshot.accounts, directory.contents(), key_file, directory.version());
     remove_former_accounts(connection, &mut snapshot.accounts, directory.contents()).await?;

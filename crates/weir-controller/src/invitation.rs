@@ -105,8 +105,8 @@ impl Transaction<'_> {
                 .filter(is_replaced)
                 .any(|it| it.keys.is_some() || !allow_reissue);
             let needs_reenrollment = is_enrolled || self.is_revoked(name);
-            let is_delivered =
-                self.find_valid_invitation(name, device.as_ref()).is_some_and(|it| self.is_delivered(it));
+            let is_delivered = (account.iter().flat_map(|it| it.iter_valid_invitations(self.now)))
+                .any(|it| device.as_ref().is_none_or(|name| it.get_device_name() == *name) && self.is_delivered(it));
             if (needs_reenrollment && !allow_reenrollment) || (is_delivered && !needs_reenrollment && !allow_reissue) {
                 skipped.push(name.clone());
                 continue;
@@ -116,14 +116,10 @@ impl Transaction<'_> {
                 errors.push(LineError { line, message });
             }
             let is_managed = account.is_some_and(|it| it.get_scim_id().is_some());
-            // An enrolled technician's token does not pass its groups on to the next.
-            let kept_groups = account
-                .filter(|it| it.devices.is_empty() && it.get_intended_groups() != it.groups)
-                .map(|it| it.get_intended_groups().to_vec());
             requests.push(TokenRequest {
                 name,
                 kind: *kind,
-                groups: Some(groups.clone()).filter(|groups| !groups.is_empty() && !is_managed).or(kept_groups),
+                groups: Some(groups.clone()).filter(|groups| !groups.is_empty() && !is_managed),
                 device: device.as_ref(),
                 is_reissue: allow_reissue || needs_reenrollment,
                 is_replacement: allow_reenrollment,
@@ -177,7 +173,7 @@ impl Transaction<'_> {
         !self.base.deliveries.contains_key(&invitation.command_id)
     }
 
-    /// A new token voids the previous one for the same device.
+    /// A new token voids the earlier ones for the devices that it replaces.
     pub fn issue_tokens(
         &mut self,
         requests: Vec<TokenRequest<'_>>,
@@ -224,7 +220,10 @@ impl Transaction<'_> {
             Some((it, secret)) => (it.serial_number, it.seed_id, secret),
             None => (serial_number, source.seeds.own_id, source.create_secret(name, serial_number)),
         };
-        let is_repeated = repeated.is_some_and(|(it, _)| it.groups == groups);
+        let keeps_groups = |it: &Invitation| {
+            groups.as_deref().is_none_or(|new| it.groups.as_deref().or(self.find_groups(name)) == Some(new))
+        };
+        let is_repeated = repeated.is_some_and(|(it, _)| keeps_groups(it));
         let mut issuers = repeated.map(|(it, _)| it.issuers.clone()).unwrap_or_default();
         if !issuers.contains(&terms.issuer) {
             issuers.push(terms.issuer.clone());
@@ -263,14 +262,22 @@ impl Transaction<'_> {
         names
     }
 
-    fn add_invitation(&mut self, name: &Name, kind: Kind, invitation: Invitation) -> Result<(), Refusal> {
+    fn add_invitation(&mut self, name: &Name, kind: Kind, mut invitation: Invitation) -> Result<(), Refusal> {
         let previous =
             self.get_account(name).filter(|it| it.kind == kind).cloned().unwrap_or_else(|| Account::new(kind));
         let mut account = Account { is_revoked: false, ..previous };
         let now = self.now;
-        account
-            .invitations
-            .retain(|it| it.device != invitation.device && (it.used_generation.is_some() || it.expires_at > now));
+        account.invitations.retain(|it| {
+            it.device != invitation.device
+                && !invitation.is_successor_of(it)
+                && (it.used_generation.is_some() || it.expires_at > now)
+        });
+        // An unused token for one device changes nothing for the technician's other devices.
+        let is_deferred = invitation.device.is_some() && !account.devices.is_empty();
+        let groups = invitation.groups.take_if(|_| !is_deferred);
+        if invitation.groups.is_some() {
+            account.invitations.iter_mut().for_each(|it| it.groups = None);
+        }
         account.invitations.push(invitation);
         let invited = account.invitations.iter().filter_map(|it| it.device.as_ref());
         if invited.chain(account.devices.iter().map(|it| &it.name)).collect::<BTreeSet<_>>().len() > MAX_DEVICE_COUNT {
@@ -279,8 +286,12 @@ impl Transaction<'_> {
                 format!("{name:?} has {MAX_DEVICE_COUNT} devices already; revoke one first"),
             ));
         }
-        self.set_account(name, account);
-        Ok(())
+        let Some(groups) = groups else {
+            self.set_account(name, account);
+            return Ok(());
+        };
+        account.set_groups(groups, self.entry.version);
+        self.set_memberships(name, account, None)
     }
 }
 

@@ -304,10 +304,6 @@ fn join_accounts(shared: Option<&Account>, sides: [&Account; 2]) -> Account {
         (it.device.clone(), Reverse(it.serial_number), it.used_generation.unwrap_or(u64::MAX), it.expires_at)
     });
     account.invitations.dedup_by_key(|invitation| invitation.device.clone());
-    if account.devices.is_empty() && account.invitations.is_empty() {
-        let (groups, version) = select_later(|it| it.get_group_setting().1).get_group_setting();
-        account.set_groups(groups.to_vec(), version);
-    }
     // SCIM changes one membership at a time, so a later change says nothing about the others.
     if account.get_scim_id().is_some() {
         account.groups = join_sets(&shared.groups, sides.map(|side| &side.groups[..]));

@@ -144,9 +144,7 @@ impl Transaction<'_> {
                     returning_count += usize::from(account.is_some());
                     None
                 }
-                Some(account) if differs(account.get_intended_groups()) => {
-                    Some(describe_groups(account.get_intended_groups()))
-                }
+                Some(account) if differs(&account.groups) => Some(describe_groups(&account.groups)),
                 Some(account) => {
                     let mut token_groups =
                         account.iter_valid_invitations(self.now).filter_map(|it| it.groups.as_deref());
@@ -161,8 +159,7 @@ impl Transaction<'_> {
                 before,
                 Some(describe_groups(groups)),
             ));
-            plan.grant_count +=
-                usize::from(groups.iter().any(|id| account.is_none_or(|it| !it.get_intended_groups().contains(id))));
+            plan.grant_count += usize::from(groups.iter().any(|id| account.is_none_or(|it| !it.groups.contains(id))));
         }
         let listed: HashSet<_> = staff.iter().map(|(invitee, ..)| &invitee.name).collect();
         let technicians = self
@@ -171,7 +168,7 @@ impl Transaction<'_> {
             .filter(|(_, it)| it.get_active_kind() == Some(Kind::Technician) && it.get_scim_id().is_none());
         let mut technician_count = 0;
         for (name, account) in technicians.inspect(|_| technician_count += 1).filter(|it| !listed.contains(it.0)) {
-            let before = Some(describe_groups(account.get_intended_groups()));
+            let before = Some(describe_groups(&account.groups));
             plan.reply.changes.extend(create_change("technician", name.as_str(), before, None));
             plan.leavers.push(name.clone());
         }

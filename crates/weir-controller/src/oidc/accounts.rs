@@ -9,7 +9,7 @@ use crate::{
     account::{Account, Kind, Subject, find_free_name},
     enrollment::NewDevice,
     error::refuse_input,
-    identities::{GroupNames, Invitee, check_group_count, join_names},
+    identities::{GroupNames, Invitee, join_names},
     invitation::MAX_DEVICE_COUNT,
     scim_resources::{IndexKey, ResourceKind},
     transaction::Transaction,
@@ -182,8 +182,7 @@ impl Transaction<'_> {
         let Some(mut names) = confirmation.groups.clone() else { return Ok(None) };
         if let Some(link) = account.provider.as_ref().filter(|link| link.scim_id.is_some()) {
             // SCIM decides its own groups. A claim only keeps one that the account had before.
-            let (scim, held) =
-                (&self.base.scim, GroupNames::new(&self.contents).get_names(account.get_intended_groups()));
+            let (scim, held) = (&self.base.scim, GroupNames::new(&self.contents).get_names(&account.groups));
             let find_group =
                 |name: &Name| scim.find_ids(ResourceKind::Group, IndexKey::TopologyGroup(name.clone())).next();
             names.retain(|name| find_group(name).is_none() || held.contains(name));
@@ -197,8 +196,8 @@ impl Transaction<'_> {
         let mut ids: Vec<_> =
             names.iter().filter_map(|name| self.contents.groups.get(name.as_str()).copied()).collect();
         ids.sort_unstable();
-        check_group_count(ids.len() + account.grants.len())
+        self.enforce_group_limit(&mut Account { groups: ids.clone(), ..account.clone() })
             .map_err(|cause| refuse_input(None, format!("the user's {cause}: {}", join_names(&names))))?;
-        Ok((ids != account.get_intended_groups()).then_some(names))
+        Ok((ids != account.groups).then_some(names))
     }
 }

@@ -20,7 +20,7 @@ impl Transaction<'_> {
             return None;
         }
         let group_names = GroupNames::new(&self.contents);
-        let [held, requested] = [account.get_intended_groups(), groups].map(|ids| group_names.get_names(ids));
+        let [held, requested] = [&account.groups[..], groups].map(|ids| group_names.get_names(ids));
         (held != requested).then(|| {
             format!("SCIM manages {name:?}, so a token cannot replace the groups [{}]; omit them", join_names(&held))
         })
@@ -31,7 +31,7 @@ impl Transaction<'_> {
         let link = account.provider.as_ref().filter(|link| link.scim_id.is_some())?;
         let (group_name, _) = self.contents.groups.iter().find(|(group_name, id)| {
             let is_member = groups.contains(id);
-            is_member != account.get_intended_groups().contains(id)
+            is_member != account.groups.contains(id)
                 && (self.base.scim.find_ids(ResourceKind::Group, IndexKey::TopologyGroup((*group_name).clone())))
                     .any(|scim_id| link.scim_groups.contains(&scim_id) != is_member)
         })?;

@@ -65,11 +65,11 @@ impl Transaction<'_> {
     pub(super) fn list_removals(&self) -> Vec<Name> {
         let is_removal = |name: &Name| {
             let (before, after) = (self.base.get_account(name).filter(|it| !it.is_revoked)?, self.get_account(name)?);
-            let groups = before.get_intended_groups();
+            let groups = &before.groups;
             Some(
                 (after.is_revoked && !groups.is_empty())
                     || after.devices.len() < before.devices.len()
-                    || groups.iter().any(|group| !after.get_intended_groups().contains(group)),
+                    || groups.iter().any(|group| !after.groups.contains(group)),
             )
         };
         let mut names = list_changed_names(&self.base.accounts, &self.accounts);
@@ -141,8 +141,7 @@ impl Transaction<'_> {
         };
         account.provider.get_or_insert_default().scim_id = Some(id);
         // A token from before the takeover must not replace the groups when it is used.
-        let (groups, groups_version) = account.get_group_setting();
-        account.set_groups(groups.to_vec(), groups_version);
+        account.invitations.iter_mut().for_each(|invitation| invitation.groups = None);
         let is_revoked_by_admin = account.is_revoked && !account.is_deactivated();
         account.is_revoked &= is_revoked_by_admin || !is_active;
         let old_attributes = previous.map(Resource::parse_attributes).unwrap_or_default();
@@ -259,7 +258,7 @@ impl Transaction<'_> {
         // A whole list also applies to the users who had the group before SCIM managed them.
         let mut former_ids = BTreeSet::new();
         if let Some(old_group) = old_group.filter(|_| edit.is_none_or(|edit| edit.has_all_members)) {
-            let holders = base.accounts.values().filter(|account| account.get_intended_groups().contains(&old_group));
+            let holders = base.accounts.values().filter(|account| account.groups.contains(&old_group));
             former_ids.extend(holders.filter_map(|account| account.get_scim_id()).filter(|id| !user_ids.contains(id)));
         }
         let group_names = GroupNames::new(base.contents());
@@ -285,10 +284,9 @@ impl Transaction<'_> {
             scim_groups.retain(|id| *id != group_id);
             scim_groups.extend(is_member.then_some(group_id));
         }
-        let kept =
-            account.get_intended_groups().iter().filter(|id| Some(**id) != removed && !UNKNOWN_GROUPS.contains(id));
+        let kept = account.groups.iter().filter(|id| Some(**id) != removed && !UNKNOWN_GROUPS.contains(id));
         let groups = Vec::from_iter(kept.copied().chain(added).collect::<BTreeSet<_>>());
-        if groups != account.get_intended_groups() || account.invitations.iter().any(|it| it.groups.is_some()) {
+        if groups != account.groups || account.invitations.iter().any(|it| it.groups.is_some()) {
             self.record_audit("set-groups", name.as_str(), join_names(&group_names.get_names(&groups)));
             account.set_groups(groups, self.entry.version);
             self.set_memberships(&name, account, None)?;

@@ -127,3 +127,39 @@ async fn policy_that_names_a_user_covers_only_that_user_and_survives_a_merge() {
     relay.synchronize_directory().await;
     assert_eq!([&ada, &tablet, &bo].map(|node| relay.is_authorized(node, "ssh")), [false, false, true]);
 }
+
+#[tokio::test]
+async fn groups_of_an_invitation_outlast_its_token() {
+    let network = Network::start().await;
+    let mut relay = network.add_node("relay-0").await;
+    for (name, is_revoked) in [("ada", true), ("bo", false)] {
+        network.add_node(&format!("{name} --group ops")).await;
+        if is_revoked {
+            network.run_admin(&format!("revoke {name}")).await.unwrap();
+        }
+        network.invite(&format!("{name} --re-enroll --group field")).await;
+        network.run_admin(&format!("revoke {name} --device default")).await.unwrap();
+        let laptop = network.enroll(&network.invite(name).await, &format!("{name}-2")).await.unwrap();
+        relay.synchronize_directory().await;
+        assert_eq!(["tickets", "ssh"].map(|service| relay.is_authorized(&laptop, service)), [true, false], "{name}");
+    }
+}
+
+#[tokio::test]
+async fn token_voids_the_earlier_ones_for_the_devices_that_it_replaces() {
+    let network = Network::start().await;
+    for (index, (first, second, is_void)) in [
+        (" --device tablet", "", true),
+        (" --device default", "", true),
+        ("", " --device default", true),
+        ("", " --device tablet", false),
+        (" --device phone", " --device tablet", false),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let earlier_token = network.invite(&format!("user-{index}{first}")).await;
+        network.invite(&format!("user-{index}{second}")).await;
+        assert_eq!(network.enroll(&earlier_token, &index.to_string()).await.is_err(), is_void, "{first},{second}");
+    }
+}

@@ -336,7 +336,7 @@ async fn retired_key_is_not_trusted_from_a_node_that_is_unlisted_or_has_renewed(
 }
 
 #[tokio::test]
-async fn groups_of_a_re_enrollment_token_and_of_the_previous_credential_merge_separately() {
+async fn groups_of_a_re_enrollment_apply_to_both_credentials_after_a_merge() {
     // `ada` is in `field` in the backup, and in `ops` in the relay's directory.
     for (option, expected) in
         [("", [true, true]), (" --group field", [true, false]), (" --group guests", [false, false])]
@@ -351,7 +351,7 @@ async fn groups_of_a_re_enrollment_token_and_of_the_previous_credential_merge_se
             let token = network.invite(&format!("ada --re-enroll{option}")).await;
             if !enrolls_before_merge {
                 relay.synchronize_directory().await;
-                assert!(relay.is_authorized(&ada, "ssh"), "the previous credential has the backup's groups: {option}");
+                assert_eq!(["tickets", "ssh"].map(|service| relay.is_authorized(&ada, service)), expected, "{option}");
             }
             let laptop = network.enroll(&token, "laptop").await.unwrap();
             relay.synchronize_directory().await;
@@ -408,15 +408,18 @@ async fn record_lets_a_lost_enrollment_renew_after_a_retirement() {
 }
 
 #[tokio::test]
-async fn unused_token_gives_no_group_to_an_enrollment_that_is_merged_later() {
+async fn enrollment_that_is_merged_later_gets_the_groups_of_the_last_command() {
     const INVITE: &str = "invite bo --re-enroll --group ops";
-    for (commands, keeps_access) in [
-        (&[INVITE][..], true),
-        (&["invite bo --group ops"], true),
-        (&["invite bo --group field", INVITE], true),
-        (&[INVITE, "set-groups bo --none", INVITE], false),
-        (&["sync @staff.csv --yes", INVITE], false),
-        (&["sync @staff.csv --yes --group field", INVITE], true),
+    const REISSUE: &str = "invite bo --re-enroll";
+    for (commands, expected) in [
+        (&[INVITE][..], [true, true]),
+        (&["invite bo --group ops"], [true, true]),
+        (&[INVITE, "invite bo --group field"], [true, false]),
+        (&["invite bo"], [true, false]),
+        (&[INVITE, "set-groups bo --none", REISSUE], [false, false]),
+        (&["sync @staff.csv --yes", REISSUE], [false, false]),
+        (&["sync @staff.csv --yes --group field", REISSUE], [true, false]),
+        (&["sync @staff.csv --yes", INVITE], [true, true]),
     ] {
         let (mut network, mut relay, _) = start_with_backup().await;
         let previous = network.add_node("bo --group field").await;
@@ -428,10 +431,10 @@ async fn unused_token_gives_no_group_to_an_enrollment_that_is_merged_later() {
         }
         relay.synchronize_directory().await;
         let access = ["tickets", "ssh"].map(|service| relay.is_authorized(&previous, service));
-        assert_eq!((relay.admit_node(&previous), access), (Ok(()), [keeps_access, false]), "{commands:?}");
+        assert_eq!((relay.admit_node(&previous), access), (Ok(()), expected), "{commands:?}");
         let laptop = network.enroll(reply["tokens"][0]["token"].as_str().unwrap(), "new-laptop").await.unwrap();
         relay.synchronize_directory().await;
-        assert!(relay.is_authorized(&laptop, "ssh"), "{commands:?}");
+        assert_eq!(["tickets", "ssh"].map(|service| relay.is_authorized(&laptop, service)), expected, "{commands:?}");
         assert_eq!(relay.admit_node(&previous), Err(AdmissionError::Revoked));
     }
 }
@@ -527,8 +530,8 @@ async fn groups_of_an_invitation_between_two_restorations_are_kept() {
 }
 
 #[tokio::test]
-async fn unused_token_of_a_database_that_started_empty_keeps_only_the_groups_of_the_credential() {
-    for groups in ["field", "field,ops"] {
+async fn invitation_in_a_database_that_started_empty_sets_the_groups_of_the_credential() {
+    for (groups, expected) in [("field", [true, false]), ("field,ops", [true, true])] {
         let (mut network, mut relay, _) = start_with_backup().await;
         let laptop = network.add_node("bo --group field").await;
         restore_and_fork(&mut network, &mut relay, None).await;
@@ -536,7 +539,7 @@ async fn unused_token_of_a_database_that_started_empty_keeps_only_the_groups_of_
         sync_rows(&network, "bo,field", "--yes").await.unwrap();
         network.invite(&format!("bo --group {groups}")).await;
         relay.synchronize_directory().await;
-        assert_eq!(["tickets", "ssh"].map(|service| relay.is_authorized(&laptop, service)), [true, false], "{groups}");
+        assert_eq!(["tickets", "ssh"].map(|service| relay.is_authorized(&laptop, service)), expected, "{groups}");
     }
 }
 

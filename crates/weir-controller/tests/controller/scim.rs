@@ -435,3 +435,20 @@ async fn token_from_before_the_takeover_keeps_the_groups() {
     network.enroll(token.trim(), "phone").await.unwrap();
     assert_eq!(scim.get_groups("ada").await, json!(["field"]));
 }
+
+#[tokio::test]
+async fn removed_groups_do_not_count_against_the_limit() {
+    let scim = Scim::start(None).await;
+    let (network, users) = (&scim.api.network, [scim.create_user("ada").await]);
+    let groups = Vec::from_iter((0..64).map(|index| format!("project-{index}")));
+    network
+        .apply_topology(&TOPOLOGY.replacen("\"ops\"", &format!("\"ops\", \"{}\"", groups.join("\", \"")), 1))
+        .await
+        .unwrap();
+    network.run_admin(&format!("set-groups ada {}", groups.join(" "))).await.unwrap();
+    let body = json!({ "displayName": "field", "members": format_members(&users) });
+    assert_eq!(scim.send_request("POST Groups", body).await.0, 400);
+    network.apply_topology(TOPOLOGY).await.unwrap();
+    scim.create_group("field", &users).await;
+    assert_eq!(scim.get_groups("ada").await, json!(["field"]));
+}

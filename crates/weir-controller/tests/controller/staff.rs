@@ -104,12 +104,15 @@ async fn sync_withdraws_a_group_from_a_pending_token() {
 }
 
 #[tokio::test]
-async fn revoked_name_keeps_its_groups_and_not_those_of_an_unused_token() {
+async fn revoked_name_keeps_its_groups_and_not_those_of_an_unused_device_token() {
     let network = Network::start().await;
-    network.add_node("ada --group field").await;
-    network.invite("ada --re-enroll --group ops").await;
-    network.run_admin("revoke ada").await.unwrap();
-    assert_eq!(network.query_admin("invite ada --re-enroll").await["tokens"][0]["groups"], json!(["field"]));
+    for (name, option, expected) in [("ada", "--device tablet", "field"), ("bo", "--re-enroll", "ops")] {
+        network.add_node(&format!("{name} --group field")).await;
+        network.invite(&format!("{name} {option} --group ops")).await;
+        network.run_admin(&format!("revoke {name}")).await.unwrap();
+        let reply = network.query_admin(&format!("invite {name} --re-enroll")).await;
+        assert_eq!(reply["tokens"][0]["groups"], json!([expected]));
+    }
 }
 
 #[tokio::test]
