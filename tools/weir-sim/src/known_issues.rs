@@ -105,7 +105,8 @@ impl Simulation {
             let recovered_at = match disturbance.kind {
                 DisturbanceKind::Degradation => disturbance.ended_at,
                 DisturbanceKind::ConnectionLoss => since,
-                DisturbanceKind::Silence | DisturbanceKind::Crash if is_brief => disturbance.ended_at,
+                DisturbanceKind::Silence if is_brief => disturbance.ended_at,
+                DisturbanceKind::Crash if is_brief && rtt > MAX_REBUILD_RTT => disturbance.ended_at,
                 _ => return false,
             };
             self.clock.now <= recovered_at + FAILOVER_TIMEOUT + rebuild_time

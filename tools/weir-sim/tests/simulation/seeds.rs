@@ -7,31 +7,64 @@ use weir_sim::{Fault, KnownIssue, StreamPlan, explore_seeds, run_scenario, run_s
 
 use crate::support::*;
 
+/// Each seed keeps its topology and workload when the protocol changes. `failure::timing` repeats the races themselves.
+const FAILED_SEEDS: [u64; 44] = [
+    8937, 15884, 16928, 19477, 33677, 34228, 38178, 41949, 42675, 49387, 54542, 56010, 59200, 70397, 74164, 80858,
+    187382, 229898, 473218, 2304, 3650, 6486, 43916, 110272, 112344, 124014, 128442, 7206252, 7210188, 7228606,
+    7245056, 7245678, 7247124, 7276798, 9000924, 9002669, 50045340, 50085310, 50093760, 510018452, 510048865,
+    510054348, 530029758, 550059347,
+];
+/// These have shown a class of known delays.
+const DELAYED_SEEDS: [u64; 20] = [
+    70002172, 70002178, 70002490, 70003024, 70004086, 70005314, 70000082, 70000874, 70001464, 70003028, 70003138,
+    70005274, 42318, 123130, 83000610, 520012030, 530032276, 540036432, 510044076, 520003428,
+];
+/// The most runs that may show each class, among the random seeds and both lists. Any change of timing moves a few
+/// seeds into a class and out of it, which the limits allow for. They may only fall, and a class without one is fixed.
+const MAX_ISSUE_COUNTS: [(KnownIssue, usize); 3] = [
+    (KnownIssue::DelayOnLongPath, 19),
+    (KnownIssue::DelayByDegradedRelay, 24),
+    (KnownIssue::DelayAmongThreeRelays, 15),
+];
+
 #[test]
-fn random_scenarios_keep_every_promise() {
-    let (summary, failures) = explore_seeds(0..300, 2);
+fn random_scenarios_keep_every_promise_apart_from_counted_known_issues() -> TestResult {
+    let (summary, failures) = explore_seeds(0..1200, 6);
     assert_eq!(failures, []);
-    assert!(summary.completed_count > summary.stream_count / 2 && summary.resumed_count > 50, "{summary:?}");
-    assert!(summary.known_issue_counts.values().sum::<usize>() <= 6, "{summary:?}");
+    assert!(summary.completed_count > summary.stream_count / 2 && summary.resumed_count > 200, "{summary:?}");
+    assert!(summary.known_issue_counts.values().sum::<usize>() <= 20, "{summary:?}");
+    let mut counts = summary.known_issue_counts;
+    for seed in FAILED_SEEDS.into_iter().chain(DELAYED_SEEDS) {
+        let issues = run_scenario(seed, None, false)?.known_issue_counts;
+        issues.into_keys().for_each(|issue| *counts.entry(issue).or_default() += 1);
+    }
+    let is_within_limit = |(issue, count)| MAX_ISSUE_COUNTS.iter().any(|(it, limit)| it == issue && count <= limit);
+    assert!(counts.iter().all(is_within_limit), "{counts:?} exceeds {MAX_ISSUE_COUNTS:?}");
+    assert_eq!(counts.len(), MAX_ISSUE_COUNTS.len(), "remove the limit of the class that no run shows: {counts:?}");
+    Ok(())
 }
 
-/// Each seed keeps its topology and workload when the protocol changes. `failure::timing` repeats the races themselves.
 #[test]
 fn scenarios_that_once_failed_keep_every_promise() {
-    let seeds = [
-        8937, 15884, 16928, 19477, 33677, 34228, 38178, 41949, 42675, 49387, 54542, 56010, 59200, 70397, 74164, 80858,
-        187382, 229898, 473218, 2304, 3650, 6486, 43916, 110272, 112344, 124014, 128442, 7206252, 7210188, 7228606,
-        7245056, 7245678, 7247124, 7276798, 9000924, 9002669, 50045340, 50085310, 50093760, 510018452, 510048865,
-        530030900, 510054348, 530029758, 550059347,
-    ];
     // Many of these seeds have a long path or a degraded relay, so they can show a class of delays.
-    assert_failure_count(seeds, 15, "shows a known delay", |seed| {
+    assert_failure_count(FAILED_SEEDS, 14, "shows a known delay", |seed| {
         assert_absent(KnownIssue::DelayAmongThreeRelays, seed, Some(seconds(5)))?;
         let issues = run_scenario(seed, None, false)?.known_issue_counts;
         assert!(!issues.contains_key(&KnownIssue::LossAmongThreeRelays), "seed {seed} loses a stream");
         assert!(issues.is_empty(), "seed {seed} shows a known delay: {issues:?}");
         Ok(())
     });
+}
+
+/// These had a degraded relay, a long or slow path, or `journal/bugs/stuck-upload.md`.
+#[test]
+fn scenarios_that_once_failed_outside_the_known_classes_stay_within_them() {
+    let seeds = [
+        19610, 530071986, 560000590, 560002092, 560017596, 700040292, 700052862, 700090445, 700136302, 700144730,
+        700158766, 700160966, 700176142, 700192602, 910107055, 910145197, 560017684, 540012320, 540013934, 550044060,
+        550059076, 550061696,
+    ];
+    assert_failure_count(seeds, 0, "", |seed| run_scenario(seed, None, false).map(drop));
 }
 
 fn assert_absent(issue: KnownIssue, seed: u64, roaming_timeout: Option<Duration>) -> TestResult {
@@ -118,88 +151,28 @@ fn the_checks_find_a_stuck_stream() -> TestResult {
     Ok(())
 }
 
-/// Each test has the seeds that once showed its bug, and then those that still do.
 mod known_issues {
     use super::*;
-
-    #[track_caller]
-    fn assert_seeds_outside_classes(seeds: &[u64], expected_seeds: &[u64], expected_text: &str) {
-        let check = |seed| run_scenario(seed, None, false).map(drop);
-        assert_failing_seeds(seeds.to_vec(), expected_seeds.to_vec(), expected_text, check);
-    }
-
-    #[track_caller]
-    fn assert_seeds_in_class(issue: KnownIssue, seeds: &[u64], expected_seeds: &[u64]) {
-        let check = |seed| assert_absent(issue, seed, None);
-        assert_failing_seeds(seeds.to_vec(), expected_seeds.to_vec(), &format!("shows {issue:?}"), check);
-    }
-
-    /// Delays behind a degraded relay among three, outside their classes.
-    #[test]
-    fn no_degraded_relay_among_three_fails_a_run() {
-        let seeds = [19610, 530071986, 560000590, 560002092, 560017596];
-        assert_seeds_outside_classes(&seeds, &[], "waited for data for more than 5 s");
-    }
-
-    #[test]
-    fn no_random_scenario_fails_outside_the_known_classes() {
-        let seeds = [700040292, 700052862, 700090445, 700136302, 700144730, 700158766, 700160966, 700176142, 700192602];
-        assert_seeds_outside_classes(&seeds, &[], "for more than 5 s");
-    }
 
     /// See `journal/bugs/late-break-report.md`.
     #[test]
     fn lost_credit_frames_delay_no_break_report() {
-        let seeds = [910080463, 910087951];
-        assert_seeds_outside_classes(&seeds, &seeds, "Client: no report of the far end's break");
+        let check = |seed| run_scenario(seed, None, false).map(drop);
+        assert_failure_count([910080463, 910087951], 2, "Client: no report of the far end's break", check);
     }
 
-    /// See `journal/bugs/stuck-upload.md`.
+    /// The stream resumes 16 ms late. See `journal/bugs/failover-119.md`.
     #[test]
-    fn no_upload_is_stuck_behind_a_pacer_under_500_bytes_per_second() {
-        let seeds = [910107055, 910145197];
-        assert_seeds_outside_classes(&seeds, &[], "stuck for");
-    }
-
-    #[test]
-    fn a_drain_interrupts_no_stream_at_128_kbit_s() {
-        assert_seeds_outside_classes(&[560017684], &[], "no fault touched");
-    }
-
-    /// These delays on long paths are outside their classes' bounds.
-    #[test]
-    fn no_delay_on_a_long_path_fails_a_run() {
-        assert_seeds_outside_classes(
-            &[540012320, 540013934, 550044060, 550059076, 550061696],
-            &[],
-            "for more than 5 s",
-        );
+    fn a_brief_crash_among_three_relays_interrupts_a_short_path_for_at_most_5_seconds() -> TestResult {
+        let check = |seed| run_scenario(seed, None, false).map(drop);
+        assert_failure_count([530030900], 1, "interrupted for more than 5 s", check);
+        assert_absent(KnownIssue::DelayAmongThreeRelays, 530030900, Some(seconds(5)))
     }
 
     #[test]
-    fn a_stream_on_a_long_path_resumes_within_5_seconds() {
-        let seeds = [70002172, 70002178, 70002490, 70003024, 70004086, 70005314];
-        assert_seeds_in_class(KnownIssue::DelayOnLongPath, &seeds, &[70002178, 70004086]);
-    }
-
-    #[test]
-    fn data_flows_within_5_seconds_of_a_degradation() {
-        let seeds = [70000082, 70000874, 70001464, 70003028, 70003138, 70005274];
-        assert_seeds_in_class(
-            KnownIssue::DelayByDegradedRelay,
-            &seeds,
-            &[70000082, 70000874, 70001464, 70003138, 70005274],
-        );
-    }
-
-    #[test]
-    fn a_stream_among_three_relays_resumes_within_5_seconds() {
-        let seeds = [42318, 123130, 83000610, 520012030, 530032276, 540036432];
-        assert_seeds_in_class(KnownIssue::DelayAmongThreeRelays, &seeds, &[42318, 123130, 530032276]);
-    }
-
-    #[test]
-    fn each_stream_of_a_slow_circuit_gets_data_within_5_seconds_of_a_crash() {
-        assert_seeds_in_class(KnownIssue::DelayOnSlowCircuit, &[510044076, 520003428], &[]);
+    #[should_panic(expected = "shows DelayAmongThreeRelays")]
+    fn scenarios_that_once_failed_have_no_delay_among_three_relays_with_their_own_lease() {
+        let check = |seed| assert_absent(KnownIssue::DelayAmongThreeRelays, seed, None);
+        FAILED_SEEDS.into_iter().try_for_each(check).unwrap();
     }
 }

@@ -87,8 +87,7 @@ fn links_that_share_a_fifo_rarely_add_120_ms() {
 #[test]
 fn links_that_share_a_fifo_keep_it_short_and_none_starves() {
     let results = run_trials(share_connector_port);
-    // The test above bounds the highest values.
-    check_values(&results, get_added_p99_ms, 0.0..40.0, 0.0..f64::INFINITY);
+    check_values(&results, get_added_p99_ms, 0.0..40.0, 0.0..120.0);
     check_values(&results, |it| it.utilization, 0.92..1.01, 0.85..1.01);
     check_values(&results, |it| it.fairness, 0.6..1.01, 0.25..1.01);
 }
@@ -148,10 +147,10 @@ fn check_policer(opaque_kernels: bool) {
         trial.downlink = trial.downlink.with_policer(rng.random_range(30_000..150_000));
         trial.opaque_kernels = opaque_kernels;
     });
-    check_values(&results, |it| it.drop_rate, 0.0..0.015, 0.0..0.055);
+    check_values(&results, |it| it.drop_rate, 0.0..0.015, 0.0..0.04);
+    // A keystroke that meets a drop waits for a round trip.
+    check_values(&results, get_added_p99_ms, 0.0..2.5, 0.0..120.0);
     check_values(&results, |it| it.utilization, 0.85..1.01, 0.7..1.02);
-    // About one link in 100 shows failover-57.
-    assert!(results.iter().filter(|it| it.drop_rate >= 0.04).count() <= 1, "several links drop 4%");
 }
 
 #[test]
@@ -258,8 +257,14 @@ fn jitter_does_not_end_the_growth_on_a_long_path() -> TestResult {
 
 /// Degrades the entry relay 12 s into a download at an RTT of 700 ms. Returns the reasons of the session's moves, and the
 /// goodput's share of the link in the last 10 s.
-fn list_long_path_moves(seed: u64, degradation: Degradation) -> Result<(Vec<&'static str>, f64), weir_sim::Failure> {
-    let (mut simulation, client) = start_simulation(create_topology(6), seed)?;
+fn list_long_path_moves(
+    seed: u64,
+    degradation: Degradation,
+    has_linux_kernels: bool,
+) -> Result<(Vec<&'static str>, f64), weir_sim::Failure> {
+    let mut topology = create_topology(6);
+    topology.has_linux_kernels = has_linux_kernels;
+    let (mut simulation, client) = start_simulation(topology, seed)?;
     simulation.expectation = Expectation::Safety;
     simulation.steps_per_conservation_check = 10_000;
     simulation.update_port(client, |_| "rate=20 delay=350".parse().unwrap());
@@ -277,7 +282,7 @@ fn list_long_path_moves(seed: u64, degradation: Degradation) -> Result<(Vec<&'st
 #[test]
 fn a_download_on_a_long_path_is_not_moved_for_a_small_extra_delay() -> TestResult {
     for seed in 0..2 {
-        let (reasons, _) = list_long_path_moves(seed, Degradation::Delay(millis(50)))?;
+        let (reasons, _) = list_long_path_moves(seed, Degradation::Delay(millis(50)), true)?;
         assert!(reasons.is_empty(), "seed {seed}: {reasons:?}");
     }
     Ok(())
@@ -287,10 +292,11 @@ fn a_download_on_a_long_path_is_not_moved_for_a_small_extra_delay() -> TestResul
 fn a_download_on_a_long_path_leaves_a_lossy_narrow_or_much_slower_relay() -> TestResult {
     let low_rate = Degradation::Rate { bits_per_second: 1_000_000 };
     for degradation in [Degradation::Loss { percent: 2 }, low_rate, Degradation::Delay(millis(300))] {
-        let (reasons, goodput_share) = list_long_path_moves(0, degradation)?;
+        let (reasons, goodput_share) = list_long_path_moves(0, degradation, true)?;
         // BBR connections can keep the rate despite the loss.
         let is_unharmed = matches!(degradation, Degradation::Loss { .. }) && goodput_share > 0.5;
         assert!(!reasons.is_empty() || is_unharmed, "{degradation:?}: {goodput_share}");
+        assert!(!list_long_path_moves(0, degradation, false)?.0.is_empty(), "{degradation:?} without BBR");
     }
     Ok(())
 }
