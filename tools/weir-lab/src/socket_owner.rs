@@ -52,7 +52,14 @@ impl OwnerFinder {
             return None;
         }
         let no_remote = SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, 0);
-        let inode = self.query_inode(local, remote).or_else(|| self.query_inode(local, no_remote))?;
+        // A socket has its inode before `accept` gives it a descriptor, and may be accepted after the last scan.
+        [remote, no_remote].into_iter().find_map(|remote| {
+            let inode = self.query_inode(local, remote)?;
+            self.find_inode_owner(inode, candidates, known_at)
+        })
+    }
+
+    fn find_inode_owner(&mut self, inode: u32, candidates: &[u32], known_at: Instant) -> Option<u32> {
         let is_scan_current = self.scanned_at > known_at && self.scanned_candidates == candidates;
         let is_settled = self.owners_by_inode.contains_key(&inode) || is_scan_current;
         if !is_settled && !self.probe_newest_descriptors(inode, candidates) {
@@ -131,6 +138,18 @@ mod tests {
         let (mut finder, process_id) = (OwnerFinder::new().unwrap(), std::process::id());
         let known_at = Instant::now();
         assert_eq!(finder.find_owner(addresses, &[], known_at), None);
+        assert_eq!(finder.find_owner(addresses, &[process_id], known_at), Some(process_id));
+    }
+
+    /// Without an owner, the connection would escape every rule that names the process.
+    #[test]
+    fn connection_that_is_accepted_after_a_scan_has_the_listeners_owner() {
+        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+        let stream = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let addresses = [stream.peer_addr().unwrap(), stream.local_addr().unwrap()];
+        let (mut finder, process_id, known_at) = (OwnerFinder::new().unwrap(), std::process::id(), Instant::now());
+        finder.scan_descriptors(&[process_id]);
+        let _accepted = listener.accept().unwrap();
         assert_eq!(finder.find_owner(addresses, &[process_id], known_at), Some(process_id));
     }
 }
