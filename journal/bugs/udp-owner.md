@@ -1,6 +1,6 @@
 # udp-owner: a datagram from the port of a trusted socket passes the user check
 
-Status: fixed by default, and a documented limit of `allow_unverified_udp`
+Status: open for forwards and SOCKS5, fixed for the TUN device
 
 Found by a model reading the code.
 
@@ -10,11 +10,10 @@ UDP ports of the technician's services. The replies go to the trusted socket.
 **Cause.** A datagram does not name its socket. The client asks the kernel which socket would receive the reply, which need not be the
 sender. TCP is not affected, because a connection's four addresses belong to one socket.
 
-**Fix.** On the device, [an eBPF filter](../tun-device.md#who-has-sent-a-datagram) marks the datagrams of other users. A forward, SOCKS5 and
-a device without the filter carry no UDP unless the laptop's own file sets `allow_unverified_udp`. They then
+**Fix.** On the device, [an eBPF filter](../tun-device.md#who-has-sent-a-datagram) marks the datagrams of other users. A forward and SOCKS5
 list the sockets with the source port, at a flow's start and then at most every 10 ms, and refuse it if one is another user's.
 
-**What remains.** With that setting, a sender passes if its socket has closed before that list is read, or within the 10 ms. An unprivileged process
+**What remains.** There, a sender passes if its socket has closed before that list is read, or within the 10 ms. An unprivileged process
 can load no filter. Refusing every port that could be shared does not help either: a socket at 127.0.0.2 may have the port of one that is
 connected from 127.0.0.1, and can choose that source by `IP_PKTINFO`.
 
@@ -27,6 +26,7 @@ connected from 127.0.0.1, and can choose that source by `IP_PKTINFO`.
 | Binding a flow to the first sender's IP id or flow hash, by a classic filter | It says nothing about the first datagram, which is the whole request of DNS or syslog |
 | `allow_other_users` as the only switch | It would open TCP too, whose check is sound |
 
-**Cost.** A UDP forward needs one more line of configuration. No release had UDP without it.
+**A setting was tried, and undone.** In 9119623e, forwards and SOCKS5 carried no UDP without `allow_unverified_udp`. A client whose file had a
+UDP forward, as the released manual describes, then did not start at all, and whoever set the option had the same leak.
 
-**Test.** `forwards_and_socks_carry_no_udp_by_default` and `another_user_cannot_send_from_a_shared_udp_port` in `networks::tun::flows`.
+**Test.** `networks::tun::flows::another_user_cannot_send_from_a_shared_udp_port` covers the fixed part.

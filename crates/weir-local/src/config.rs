@@ -27,9 +27,6 @@ pub struct LocalConfig {
     pub allow_remote: bool,
     /// Lets every user of this computer use the proxies and forwards, and so this client's identity.
     pub allow_other_users: bool,
-    /// Enables UDP forwards and SOCKS5's `UDP ASSOCIATE`. It is off because another user's datagram can pass their check
-    /// (journal/bugs/udp-owner.md). Set it on a computer whose other accounts are trusted, if it lacks the TUN device.
-    pub allow_unverified_udp: bool,
     /// Further host names that a browser may use for a local port, and whose pages may send requests to services.
     /// `*` stands for any text, and alone it turns the check of browser requests off.
     #[serde(deserialize_with = "parse_host_patterns")]
@@ -47,7 +44,6 @@ impl Default for LocalConfig {
             control: create_address(0),
             allow_remote: false,
             allow_other_users: false,
-            allow_unverified_udp: false,
             allowed_hosts: Vec::new(),
             forwards: BTreeMap::new(),
         }
@@ -59,18 +55,7 @@ impl LocalConfig {
     pub fn check_addresses(&self) -> Result<(), BindError> {
         [Protocol::Tcp, Protocol::Udp]
             .into_iter()
-            .try_for_each(|protocol| self.check_settings(&self.list_settings(protocol)))?;
-        self.forwards.keys().try_for_each(|destination| self.check_protocol(destination))
-    }
-
-    pub(crate) fn allows_everyone(&self) -> bool {
-        self.allow_other_users || self.allow_remote
-    }
-
-    /// Checks that a forward to `destination` is allowed.
-    pub fn check_protocol(&self, destination: &Destination) -> Result<(), BindError> {
-        let is_allowed = destination.protocol != Protocol::Udp || self.allow_unverified_udp || self.allows_everyone();
-        if is_allowed { Ok(()) } else { Err(BindError::UnverifiedUdp { key: format!("forwards.{destination}") }) }
+            .try_for_each(|protocol| self.check_settings(&self.list_settings(protocol)))
     }
 
     fn check_settings(&self, settings: &[(String, SocketAddr)]) -> Result<(), BindError> {

@@ -55,7 +55,6 @@ impl BoundForward {
         destination: &Destination,
         address: SocketAddr,
     ) -> Result<Self, BindError> {
-        config.check_protocol(destination)?;
         let key = format!("forwards.{destination}");
         let (listener, bound_address) = if destination.protocol == Protocol::Udp {
             let (socket, bound_address) = bind_setting(config, &key, address, udp::bind_udp_address)?;

@@ -29,11 +29,6 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 pub enum BindError {
     #[error("{key} = \"{address}\" is not a loopback address; set allow_remote = true to serve other machines")]
     NotLoopback { key: String, address: SocketAddr },
-    #[error(
-        "{key} cannot tell which local user has sent a datagram; use the TUN device, or set \
-         client.allow_unverified_udp = true and restart the client"
-    )]
-    UnverifiedUdp { key: String },
     #[error("cannot listen on {key} = \"{address}\": {error}")]
     Listen { key: String, address: SocketAddr, error: io::Error },
     #[error("{key} = \"{address}\" has the port of {other_key}")]
@@ -81,7 +76,7 @@ impl Listeners {
             addresses.control = Some(address);
         }
         config.check_addresses()?;
-        let users = Arc::new(UserPolicy::new(config));
+        let users = Arc::new(UserPolicy::new(config.allow_other_users || config.allow_remote));
         let mut add_listener = |key: &str, interface, address| {
             let (listener, address) = bind_key(key, address)?;
             users.watch_listener(&listener);

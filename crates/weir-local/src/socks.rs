@@ -99,9 +99,6 @@ pub async fn serve_connection(gateway: Gateway, users: Arc<UserPolicy>, socket: 
             let tunnel = Tunnel { target, socket, initial_data, success_reply };
             gateway.open_tunnel(tunnel, |reason| std::future::ready(ReplyCode::from(reason).encode())).await;
         }
-        Ok(Ok(Negotiation::Associate { .. })) if !users.check_unverified_udp() => {
-            close_with_reply(socket, &ReplyCode::NotAllowed.encode()).await
-        }
         Ok(Ok(Negotiation::Associate { username })) => {
             let flows = FlowTable::new(gateway.client, users, get_isolation_key(&username));
             let _ = serve_association(flows, socket).await;

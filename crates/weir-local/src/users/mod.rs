@@ -23,8 +23,6 @@ use self::portable::OwnerFinder;
 
 const NO_OWNER_MESSAGE: &str =
     "the system does not name the owner of a local socket; client.allow_other_users = true accepts every local user";
-const UNVERIFIED_UDP_MESSAGE: &str =
-    "the system does not name the sender of a datagram; client.allow_unverified_udp = true accepts a weaker check";
 
 /// Whose a socket is.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -38,19 +36,16 @@ pub enum Owner {
 
 pub struct UserPolicy {
     allows_everyone: bool,
-    allows_unverified_udp: bool,
     finder: Option<std::sync::Arc<OwnerFinder>>,
     #[cfg(target_os = "linux")]
     watcher: Option<backlog::BacklogWatcher>,
 }
 
 impl UserPolicy {
-    pub fn new(config: &crate::LocalConfig) -> Self {
-        let allows_everyone = config.allows_everyone();
+    pub fn new(allows_everyone: bool) -> Self {
         let finder = (!allows_everyone).then(create_working_finder).and_then(log_failure);
         Self {
             allows_everyone,
-            allows_unverified_udp: allows_everyone || config.allow_unverified_udp,
             #[cfg(target_os = "linux")]
             watcher: finder.is_some().then(backlog::BacklogWatcher::start).and_then(log_failure),
             finder: finder.map(Into::into),
@@ -80,20 +75,8 @@ impl UserPolicy {
         self.find_socket_owner(Protocol::Udp, local, remote)
     }
 
-    /// Returns whether a datagram may pass although the kernel has not named its sender. A refusal is logged.
-    pub(crate) fn check_unverified_udp(&self) -> bool {
-        if !self.allows_unverified_udp {
-            tracing::warn!(event = "user_check_unavailable", error = UNVERIFIED_UDP_MESSAGE);
-        }
-        self.allows_unverified_udp
-    }
-
-    /// A datagram does not name its socket, so it counts as another user's if one has its source port too. The sender
-    /// can close its socket before this lookup, which is why it needs `allow_unverified_udp`.
+    /// A datagram does not name its socket, so it counts as another user's if one has its source port too.
     pub(crate) fn infer_sender(&self, local: SocketAddr, remote: SocketAddr) -> Owner {
-        if !self.check_unverified_udp() {
-            return Owner::Unknown;
-        }
         match (self.find_receiver(local, remote), &self.finder) {
             #[cfg(target_os = "linux")]
             (Owner::Trusted, Some(finder)) if !finder.is_udp_port_private(local.port()) => Owner::Other,

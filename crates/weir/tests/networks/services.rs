@@ -179,9 +179,7 @@ fn alias_below_a_wildcard_does_not_reach_an_excluded_address() {
         ports = ['80/udp']
     ";
     add_services(&deployment, services);
-    let (mut client, site) = (deployment.start_client("laptop"), &deployment.connector);
-    client.add_settings("client.allow_unverified_udp = true\n");
-    client.start();
+    let (client, site) = (deployment.start_client("laptop"), &deployment.connector);
     assert_eq!(open_socks(&client, "alias.plant.example", 80).err(), Some(NOT_ALLOWED_CODE));
     for (host, port, expected) in [
         ("alias.plant.example", 5000, "10.20.0.9 5000"),

@@ -81,32 +81,10 @@ fn add_forward(client: &HostedNode, destination: &str) -> SocketAddr {
     output.split(' ').next().unwrap().parse().unwrap()
 }
 
-/// Restarts the client with UDP through forwards and SOCKS5.
-fn allow_unverified_udp(client: &mut HostedNode) {
-    client.add_settings("client.allow_unverified_udp = true\n");
-    client.start();
-}
-
-#[test]
-fn forwards_and_socks_carry_no_udp_by_default() {
-    require_lab!();
-    let (_deployment, client) = start_site();
-    let (mut control, mut reply) = (client.host.run(|| connect_tcp(SOCKS_ADDRESS).unwrap()), [0; 4]);
-    control.write_all(b"\x05\x01\0\x05\x03\0\x01\0\0\0\0\0\0").and_then(|()| control.read_exact(&mut reply)).unwrap();
-    assert_eq!(reply, *b"\x05\0\x05\x02");
-    let add_arguments = ["forward", "add", "10.20.0.1:80/udp", "5353"];
-    assert!(read_error(&mut client.create_command(&add_arguments)).contains("allow_unverified_udp"));
-    client.send_signal(Signal::KILL);
-    assert!(read_error(&mut client.create_command(&add_arguments)).contains("allow_unverified_udp"));
-    client.add_settings("client.forwards.'10.20.0.1:80/udp' = '127.0.0.1:5353'\n");
-    assert!(read_error(&mut client.create_command(&["check-config"])).contains("allow_unverified_udp"));
-}
-
 #[test]
 fn every_interface_carries_whole_datagrams_from_the_applications_port() {
     require_lab!();
-    let (deployment, mut client) = start_site();
-    allow_unverified_udp(&mut client);
+    let (deployment, client) = start_site();
     let (_helper, site) = (start_helper(&client), &deployment.connector.host);
     let [ipv4_log, ipv6_log] = ["10.20.0.2:80", "[fd20::1]:80"].map(|address| start_echo(site, address));
     for (application, log) in [
@@ -191,8 +169,7 @@ fn create_sender_command(client: &HostedNode, user_id: &str, address: SocketAddr
 #[test]
 fn another_user_cannot_send_from_a_shared_udp_port() {
     require_lab!();
-    let (deployment, mut client) = start_site();
-    allow_unverified_udp(&mut client);
+    let (deployment, client) = start_site();
     let (_helper, log) = (start_helper(&client), start_echo(&deployment.connector.host, "10.20.0.1:80"));
     let (address, socket) = (resolve_address(&client, "10.20.0.1", 80), bind_shared_port(&client, [198, 19, 0, 1]));
     // While the client is stopped, the other user's socket closes before any lookup.
@@ -256,7 +233,6 @@ fn helper_admits_its_user_and_the_client_can_admit_all() {
 fn flow_survives_a_kill_at_each_hop_with_its_source_port_and_repeats_nothing() {
     require_lab!();
     let mut scenario = crate::programs::Scenario::start();
-    allow_unverified_udp(&mut scenario.client);
     add_site_hosts(&scenario.deployment, &[("app.corp.example", "10.20.0.1")]);
     allow_networks(&scenario.deployment, "['10.20.0.0/16']");
     add_services(&scenario.deployment, SERVICES);
@@ -281,8 +257,7 @@ fn flow_survives_a_kill_at_each_hop_with_its_source_port_and_repeats_nothing() {
 #[test]
 fn flow_that_only_receives_survives_upgrades_with_its_source_port() {
     require_lab!();
-    let (deployment, mut client) = start_site();
-    allow_unverified_udp(&mut client);
+    let (deployment, client) = start_site();
     let connector = &deployment.connector;
     let service = connector.host.run(|| UdpSocket::bind("10.20.0.1:80").unwrap());
     service.set_read_timeout(Some(TIMEOUT)).unwrap();
