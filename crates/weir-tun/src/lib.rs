@@ -21,7 +21,7 @@ mod sender_filter;
 mod session;
 mod splicer;
 
-pub use helper::{HelperOptions, abort_orphaned_connections, restore_resolver, serve_helper};
+pub use helper::{HelperOptions, restore_system, serve_helper};
 pub use pool::Pool;
 pub use protocol::is_helper_running;
 pub use session::Tun;
@@ -33,6 +33,7 @@ pub mod parsers {
 
     pub use crate::{
         dns::message::Query,
+        helper::routes::RouteTable,
         packet::{Packet, Payload, build_datagram, build_segment},
         splicer::{Event, Splicer},
     };

@@ -7,7 +7,7 @@ use std::{
     str::FromStr,
 };
 
-use ipnet::Ipv4Net;
+use ipnet::{IpNet, Ipv4Net};
 use serde::{Deserialize, Serialize};
 
 /// A unique local prefix, of which only the last byte varies.
@@ -70,6 +70,11 @@ impl Pool {
             true => Ipv6Addr::from(IPV6_PREFIX.to_bits() + side as u128).into(),
             false => Ipv4Addr::from(self.0.network().to_bits() + side as u32).into(),
         }
+    }
+
+    /// Returns the smallest subnet with the addresses of all sides.
+    pub(crate) fn get_device_subnet(self, is_ipv6: bool) -> IpNet {
+        IpNet::new_assert(self.get_address(Side::Application, is_ipv6), if is_ipv6 { 126 } else { 30 }).trunc()
     }
 
     pub(crate) fn get_synthetic_range(self) -> Range<u32> {

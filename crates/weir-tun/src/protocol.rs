@@ -40,10 +40,13 @@ pub struct Capture {
     pub subnets: BTreeSet<IpNet>,
     /// The addresses that the client itself dials.
     pub excluded_addresses: BTreeSet<IpAddr>,
+    /// The source port and the destination of each UDP flow.
+    #[serde(default)]
+    pub flows: BTreeSet<(u16, SocketAddr)>,
 }
 
 /// From the helper: at the start, and after each change.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NetworkState {
     pub pool: Pool,
     /// The device marks the datagrams of other users.
@@ -52,6 +55,9 @@ pub struct NetworkState {
     pub resolvers: Vec<SocketAddr>,
     /// Other links' routes. A change may mean that the computer has moved.
     pub routes: BTreeSet<(IpNet, Option<IpAddr>)>,
+    /// The addresses of the pool that lead to another link.
+    #[serde(default)]
+    pub pool_conflicts: BTreeSet<IpAddr>,
     /// The routes and the resolver follow a `Capture`.
     pub is_configured: bool,
     /// Why they do not.

@@ -1,7 +1,8 @@
 //! The client's side: gets the device from the helper, and serves it until either ends.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
+    convert::Infallible,
     io,
     net::{IpAddr, SocketAddr},
     os::fd::AsFd,
@@ -10,7 +11,7 @@ use std::{
     time::Duration,
 };
 
-use futures_util::{StreamExt, TryStreamExt};
+use futures_util::{FutureExt, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use tokio::{
@@ -50,6 +51,8 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(3);
 /// Those addresses are looked up again this often, and after each change of the network.
 const LOOKUP_INTERVAL: Duration = Duration::from_secs(300);
+/// The helper gets the list of flows at most this often.
+const FLOW_REPORT_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Uses the TUN device whenever a helper offers it. Its thread ends when this is dropped.
 pub struct Tun {
@@ -106,6 +109,33 @@ pub(crate) struct DeviceContext {
     /// Their names are never captured.
     pub infrastructure_hosts: Mutex<BTreeSet<String>>,
     router: Arc<Router>,
+    flows: watch::Sender<FlowCounts>,
+}
+
+/// By source port and destination. A flow that has been replaced can outlive its successor's start.
+type FlowCounts = BTreeMap<(u16, SocketAddr), usize>;
+
+/// Lists a flow for the helper until it is dropped.
+struct FlowRegistration {
+    flows: watch::Sender<FlowCounts>,
+    key: (u16, SocketAddr),
+}
+
+impl FlowRegistration {
+    fn new(flows: watch::Sender<FlowCounts>, key: (u16, SocketAddr)) -> Self {
+        flows.send_modify(|counts| *counts.entry(key).or_default() += 1);
+        Self { flows, key }
+    }
+}
+
+impl Drop for FlowRegistration {
+    fn drop(&mut self) {
+        self.flows.send_modify(|counts| {
+            if let Some(count @ 2..) = counts.remove(&self.key) {
+                counts.insert(self.key, count - 1);
+            }
+        });
+    }
 }
 
 async fn run_session(
@@ -136,6 +166,7 @@ async fn run_session(
         network: watch::Sender::new(state),
         infrastructure_hosts: Mutex::default(),
         router,
+        flows: watch::Sender::default(),
     });
     let (mut dns_servers, mut tasks) = (JoinSet::new(), JoinSet::new());
     for socket in dns_sockets.into_iter().map(socket2::Socket::from) {
@@ -161,9 +192,11 @@ async fn run_session(
         Ok(())
     });
     let controllers = state_directory.load_identity().ok().flatten().map(|it| it.controllers).unwrap_or_default();
+    let captures = watch::Sender::default();
     let result = tokio::select! {
         result = follow_network => result,
-        result = session.send_captures(&mut writer, &controllers) => result,
+        never = session.select_captures(&captures, &controllers) => match never {},
+        result = session.send_captures(&mut writer, captures.subscribe()) => result,
         error = session.serve_packets(&mut tasks) => Err(error),
     };
     dns_servers.shutdown().await;
@@ -232,7 +265,9 @@ impl DeviceContext {
             }
             // A flow must not keep the device after its session.
             let device = self.device.downgrade();
+            let registration = FlowRegistration::new(self.flows.clone(), (local.port(), remote));
             let handle_event = move |event: FlowEvent<'_>| {
+                let _registration = &registration;
                 let packet = match event {
                     FlowEvent::Datagram(data) => build_datagram(remote, local, data),
                     FlowEvent::Unreachable => Some(build_port_unreachable(local, remote)),
@@ -257,10 +292,30 @@ impl DeviceContext {
         }
     }
 
-    /// Tells the helper what to capture, whenever that changes. `controllers` are those of the enrollment.
-    async fn send_captures(&self, writer: &mut (impl AsyncWrite + Unpin), controllers: &[String]) -> io::Result<()> {
+    /// Tells the helper what to capture and which flows exist, whenever either changes.
+    async fn send_captures(
+        &self,
+        writer: &mut (impl AsyncWrite + Unpin),
+        mut captures: watch::Receiver<Option<Capture>>,
+    ) -> io::Result<()> {
+        let mut flows = self.flows.subscribe();
+        loop {
+            let capture = captures.borrow_and_update().clone();
+            let keys = flows.borrow_and_update().keys().copied().collect();
+            if let Some(capture) = capture {
+                protocol::send_message(writer, &Capture { flows: keys, ..capture }).await?;
+            }
+            tokio::select! {
+                _ = captures.changed() => {}
+                _ = sleep(FLOW_REPORT_INTERVAL).then(|()| flows.changed()) => {}
+            }
+        }
+    }
+
+    /// Keeps `captures` current. `controllers` are those of the enrollment.
+    async fn select_captures(&self, captures: &watch::Sender<Option<Capture>>, controllers: &[String]) -> Infallible {
         let (mut client, mut network) = (self.gateway.client().clone(), self.network.subscribe());
-        let (mut capture, mut sent_capture, mut is_lookup_due) = (Capture::default(), None, true);
+        let (mut capture, mut is_lookup_due) = (Capture::default(), true);
         loop {
             select_patterns(&mut capture, &client.get_directory(), &client.get_groups(), self.pool);
             let hosts = list_infrastructure_hosts(&client, controllers);
@@ -268,9 +323,9 @@ impl DeviceContext {
             if !capture.subnets.is_empty() && is_lookup_due {
                 is_lookup_due = !exclude_hosts(&mut capture, hosts, LOOKUP_TIMEOUT).await;
             }
-            if sent_capture.replace(capture.clone()).as_ref() != Some(&capture) {
+            if captures.borrow().as_ref() != Some(&capture) {
                 self.router.names.write().clone_from(&capture.names);
-                protocol::send_message(writer, &capture).await?;
+                captures.send_replace(Some(capture.clone()));
             }
             let is_incomplete = is_lookup_due && !capture.subnets.is_empty();
             tokio::select! {

@@ -28,7 +28,7 @@ pub enum TunCommand {
     Uninstall,
     /// Run the helper in the foreground, for another service manager
     Serve(HelperArguments),
-    /// Remove what a helper that was killed has left: its lines in /etc/resolv.conf, and dead connections
+    /// Remove what a helper that was killed has left: its lines in /etc/resolv.conf, its routing rules, and dead connections
     Restore {
         /// That helper's range of synthetic addresses
         #[arg(long, value_name = "SUBNET", default_value_t)]
@@ -65,12 +65,8 @@ pub async fn run_command(command: TunCommand) -> Result<()> {
     ensure!(unsafe { libc::geteuid() } == 0, "`weir tun` needs root; run it with sudo");
     match command {
         TunCommand::Install(arguments) => install_service(arguments.to_options()?).await,
-        TunCommand::Uninstall => uninstall_service(),
-        TunCommand::Restore { pool } => {
-            let result = weir_tun::restore_resolver();
-            weir_tun::abort_orphaned_connections(pool).await;
-            Ok(result?)
-        }
+        TunCommand::Uninstall => uninstall_service().await,
+        TunCommand::Restore { pool } => Ok(weir_tun::restore_system(pool).await?),
         TunCommand::Serve(arguments) => {
             let (options, mut stop_signals) = (arguments.to_options()?, StopSignals::new()?);
             logging::start(&Config::default().log)?;
@@ -117,14 +113,14 @@ fn install_executable() -> Result<PathBuf> {
     Ok(COPY_PATH.into())
 }
 
-fn uninstall_service() -> Result<()> {
+async fn uninstall_service() -> Result<()> {
     ensure!(Path::new(UNIT_PATH).exists(), "the helper is not installed: {UNIT_PATH} does not exist");
     run_program("systemctl", &["disable", "--now", UNIT_NAME])?;
     for path in [UNIT_PATH, COPY_PATH].into_iter().filter(|path| Path::new(path).exists()) {
         fs::remove_file(path).with_context(|| format!("cannot remove {path}"))?;
     }
     run_program("systemctl", &["daemon-reload"])?;
-    Ok(weir_tun::restore_resolver()?)
+    Ok(weir_tun::restore_system(Pool::default()).await?)
 }
 
 /// It has no mount namespace of its own, which would hide a replaced `/etc/resolv.conf`.

@@ -93,7 +93,13 @@ async fn answer_address(session: &DeviceContext, query: &Query<'_>) -> io::Resul
     if needs_check && query_site(session, name, RecordType::A).await?.is_empty() {
         return Ok(query.reply_without_records(RCODE::NameError));
     }
-    Ok(query.reply_with_address(session.address_book.lock().allocate_address(name)?))
+    let address = session.address_book.lock().allocate_address(name)?;
+    if session.network.borrow().pool_conflicts.contains(&address.into()) {
+        return Err(io::Error::other(format!(
+            "another link uses its address {address}; install the helper with another --pool"
+        )));
+    }
+    Ok(query.reply_with_address(address))
 }
 
 /// Returns the response of the site's DNS, or nothing if it has no such record or the user may use no such service.

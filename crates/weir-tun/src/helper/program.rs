@@ -24,8 +24,3 @@ pub async fn run_program(program: &str, arguments: &[&str], input: &str) -> io::
     let result = timeout(PROGRAM_TIMEOUT, run).await.unwrap_or_else(|elapsed| Err(elapsed.into()));
     result.map_err(|error| io::Error::other(format!("`{program}` failed: {error}")))
 }
-
-/// Runs each line of `script`, even after one has failed.
-pub async fn run_ip(script: &str) -> io::Result<()> {
-    run_program("ip", &["-force", "-batch", "-"], script).await.map(drop)
-}

@@ -1,62 +1,170 @@
-//! The device's routes. They are in the main table, so the kernel removes them with the device.
+//! Reads the kernel's routing state, and plans the device's part of it.
+//!
+//! The routes of the pool and the subnets are in the table `local`, so no other route or rule outranks them and only the
+//! helper withdraws one. An open connection does not depend on them: a rule selects the device by its source address.
 
 use std::{
     collections::BTreeSet,
     fs::File,
     io,
-    net::{IpAddr, Ipv4Addr, Ipv6Addr},
+    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
+    path::Path,
 };
 
 use ipnet::IpNet;
 use rustix::net::{AddressFamily, RecvFlags, SocketFlags, SocketType, netlink::SocketAddrNetlink};
-use serde::Deserialize;
 use tokio::io::unix::AsyncFd;
 
 use super::{
     DEVICE_NAME,
-    program::{run_ip, run_program},
+    program::run_program,
+    settings::{DEVICE_TABLE, LOCAL_TABLE, MAIN_TABLE, METRIC, Setting, UNREACHABLE_METRIC, parse_value},
 };
 use crate::{Pool, device::watch_descriptor, pool::Side};
 
-/// `RTMGRP_IPV4_ROUTE | RTMGRP_IPV6_ROUTE`.
-const ROUTE_GROUPS: u32 = 0x40 | 0x400;
-/// No other program's route has this metric, so none is replaced.
-const METRIC: u32 = 30_565;
+/// `RTMGRP_LINK`, the groups of addresses, routes and rules for IPv4, and those for IPv6.
+const ROUTE_GROUPS: u32 = 0x1 | 0x10 | 0x40 | 0x80 | 0x100 | 0x400 | 1 << (libc::RTNLGRP_IPV6_RULE - 1);
+/// That of the device's rules while no other rule precedes it. The rule for the main table has 32,766.
+const MAX_RULE_PRIORITY: u32 = 5000;
 
-/// The main table, as `ip -json route` prints it.
-#[derive(Default)]
+/// The routes and rules of all tables, and the state of the device.
+#[derive(Debug, Default)]
 pub struct RouteTable {
-    pub own_subnets: BTreeSet<IpNet>,
+    pub own_settings: BTreeSet<Setting>,
     /// Those of other links, with their gateways.
     pub other_routes: BTreeSet<(IpNet, Option<IpAddr>)>,
+    /// The other links' own addresses.
+    local_addresses: BTreeSet<IpAddr>,
+    pub broadcast_addresses: BTreeSet<IpAddr>,
+    other_rule_priorities: BTreeSet<u32>,
 }
 
-#[derive(Deserialize)]
-struct Route {
-    #[serde(default)]
-    dst: String,
-    dev: Option<String>,
-    gateway: Option<IpAddr>,
-    #[serde(default)]
-    nexthops: Vec<Route>,
+/// What the device's routes and rules are derived from, besides the [`RouteTable`].
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct RouteRequest {
+    pub subnets: BTreeSet<IpNet>,
+    pub excluded_addresses: Vec<IpAddr>,
+    pub flows: BTreeSet<(u16, SocketAddr)>,
+    /// With an IPv6 address, programs start to ask for and try those of public hosts. Once set, it stays for open connections.
+    pub has_ipv6: bool,
 }
 
 impl RouteTable {
     pub async fn read() -> io::Result<Self> {
         let mut table = Self::default();
         for (family, any) in [("-4", IpAddr::from(Ipv4Addr::UNSPECIFIED)), ("-6", Ipv6Addr::UNSPECIFIED.into())] {
-            let output = run_program("ip", &[family, "-json", "route"], "").await?;
-            for route in serde_json::from_slice::<Vec<Route>>(&output)? {
-                let subnet = route.dst.parse().or_else(|_| route.dst.parse::<IpAddr>().map(IpNet::from));
-                let subnet = subnet.unwrap_or(IpNet::new_assert(any, 0));
-                if route.dev.as_deref() == Some(DEVICE_NAME) {
-                    table.own_subnets.insert(subnet);
-                } else {
-                    table.other_routes.extend(route.nexthops.iter().chain([&route]).map(|it| (subnet, it.gateway)));
-                }
+            if any.is_ipv4() || Path::new("/proc/sys/net/ipv6").exists() {
+                // The JSON of some routes repeats a key or is malformed.
+                let script = "link show\naddress show\nroute show table all\nrule show\n";
+                let output = run_program("ip", &[family, "-Numeric", "-oneline", "-batch", "-"], script).await?;
+                table.add_lines(&String::from_utf8_lossy(&output), any);
             }
         }
         Ok(table)
+    }
+
+    /// `text` is the output of `ip` for the address family of `any`. A line that is not understood is skipped.
+    pub fn add_lines(&mut self, text: &str, any: IpAddr) {
+        for line in text.lines() {
+            let words: Vec<_> = line.split([' ', '\t', '\\']).filter(|word| !word.is_empty()).collect();
+            let number = words.first().and_then(|word| word.strip_suffix(':')?.parse().ok());
+            match (number, words.get(1).copied()) {
+                (Some(priority), Some("from" | "not")) => self.add_rule(priority, &words),
+                (Some(_), Some(DEVICE_NAME)) => {
+                    let address = words.get(3).and_then(|word| parse_subnet(word));
+                    self.own_settings.extend(address.map(|it| Setting::Address(it.addr())));
+                }
+                (Some(_), Some(name)) => {
+                    if name.strip_suffix(':') == Some(DEVICE_NAME) && Setting::is_link_configured(&words) {
+                        self.own_settings.insert(Setting::Link);
+                    }
+                }
+                _ => self.add_route(&words, any),
+            }
+        }
+    }
+
+    fn add_rule(&mut self, priority: u32, words: &[&str]) {
+        let parse_flow = || {
+            let remote = SocketAddr::new(parse_value(words, "to")?, parse_value(words, "dport")?);
+            Some(Setting::FlowRule { priority, port: parse_value(words, "sport")?, remote })
+        };
+        let parse_source = || Some(Setting::SourceRule { priority, source: parse_value(words, "from")? });
+        match parse_value(words, "lookup") {
+            Some(DEVICE_TABLE) => self.own_settings.extend(parse_source().or_else(parse_flow)),
+            Some(LOCAL_TABLE) => {}
+            _ => drop(self.other_rule_priorities.insert(priority)),
+        }
+    }
+
+    fn add_route(&mut self, words: &[&str], any: IpAddr) {
+        let (route_type, words) = match words.first().and_then(|word| word.parse().ok()) {
+            Some(route_type) => (route_type, &words[1..]),
+            None => (libc::RTN_UNICAST, words),
+        };
+        let parse_destination = |&word| if word == "default" { IpNet::new(any, 0).ok() } else { parse_subnet(word) };
+        let Some(subnet) = words.first().and_then(parse_destination) else { return };
+        let (table, metric) = (parse_value(words, "table").unwrap_or(MAIN_TABLE), parse_value(words, "metric"));
+        if route_type == libc::RTN_UNREACHABLE && metric == Some(UNREACHABLE_METRIC) {
+            self.own_settings.insert(Setting::UnreachableRoute { table, subnet });
+        } else if words.windows(2).any(|pair| pair == ["dev", DEVICE_NAME]) {
+            let source = parse_value(words, "src").filter(|_| metric == Some(METRIC));
+            self.own_settings.extend(source.map(|source| Setting::DeviceRoute { table, subnet, source }));
+        } else if route_type == libc::RTN_BROADCAST {
+            self.broadcast_addresses.insert(subnet.addr());
+        } else if route_type == libc::RTN_LOCAL && subnet.prefix_len() == subnet.max_prefix_len() {
+            self.local_addresses.insert(subnet.addr());
+        } else if ![libc::RTN_THROW, libc::RTN_MULTICAST].contains(&route_type) {
+            // A gateway of the other address family follows the name of that family.
+            let next_hops = words.split(|&word| word == "via").skip(1);
+            let gateways = next_hops.filter_map(|words| words.iter().take(2).find_map(|word| word.parse().ok()));
+            self.other_routes.extend(gateways.map(Some).chain([None]).map(|gateway| (subnet, gateway)));
+        }
+    }
+
+    /// Returns the addresses of the pool that lead to no service, because the computer needs them on another link.
+    pub fn list_pool_conflicts(&self, pool: Pool, excluded_addresses: &[IpAddr]) -> BTreeSet<IpAddr> {
+        let gateways = self.other_routes.iter().filter_map(|(_, gateway)| gateway.as_ref());
+        let addresses = gateways.chain(excluded_addresses).chain(&self.local_addresses);
+        addresses
+            .chain(&self.broadcast_addresses)
+            .copied()
+            .filter(|it| IpNet::from(pool.subnet()).contains(it))
+            .collect()
+    }
+
+    /// Returns every setting that the device needs.
+    pub fn plan_settings(&self, pool: Pool, request: &RouteRequest) -> BTreeSet<Setting> {
+        let first_priority = self.other_rule_priorities.first().map_or(u32::MAX, |it| it.saturating_sub(1));
+        // A rule that is added without a priority gets the one before the first. A constant 0 would reverse such rules.
+        let own_priorities = self.own_settings.iter().filter_map(|setting| match setting {
+            Setting::SourceRule { priority, .. } => Some(*priority),
+            _ => None,
+        });
+        // A move back could pass a rule that has been added since the table was read.
+        let priority = own_priorities.fold(first_priority.min(MAX_RULE_PRIORITY), u32::min);
+        let mut settings = list_device_settings(pool, request.has_ipv6);
+        for is_ipv6 in [false, true].into_iter().filter(|&is_ipv6| request.has_ipv6 || !is_ipv6) {
+            let source = pool.get_address(Side::Application, is_ipv6);
+            let (table, subnet) = (DEVICE_TABLE, IpNet::new_assert(source, 0).trunc());
+            settings.extend([
+                Setting::UnreachableRoute { table, subnet },
+                Setting::DeviceRoute { table, subnet, source },
+                Setting::SourceRule { priority, source: pool.get_device_subnet(is_ipv6) },
+            ]);
+        }
+        let routes = self.plan_routes(pool, &request.subnets, &request.excluded_addresses);
+        settings.extend(routes.iter().map(|&subnet| {
+            let source = pool.get_address(Side::Application, subnet.addr().is_ipv6());
+            Setting::DeviceRoute { table: LOCAL_TABLE, subnet, source }
+        }));
+        // They apply while the device is down, and between two clients.
+        let pool_routes = self.plan_routes(pool, &BTreeSet::new(), &request.excluded_addresses);
+        settings.extend(pool_routes.into_iter().map(|subnet| Setting::UnreachableRoute { table: MAIN_TABLE, subnet }));
+        // An unconnected socket has no source address, so its flow needs a rule once its destination has no route.
+        let flows = request.flows.iter().filter(|(_, remote)| !routes.iter().any(|it| it.contains(&remote.ip())));
+        settings.extend(flows.map(|&(port, remote)| Setting::FlowRule { priority, port, remote }));
+        settings
     }
 
     /// Returns the routes for `pool` and `subnets`, without `excluded_addresses` and the gateways. Within a subnet, another
@@ -72,23 +180,16 @@ impl RouteTable {
         }
         routes
     }
+}
 
-    /// Additions come first, so that no packet for a captured address leaves by another link meanwhile.
-    pub async fn replace_routes(&self, pool: Pool, routes: &BTreeSet<IpNet>) -> io::Result<()> {
-        let mut script = String::new();
-        // With an IPv6 address, programs would start to ask for and try those of public hosts.
-        let has_ipv6 = |subnets: &BTreeSet<IpNet>| subnets.iter().any(|subnet| subnet.addr().is_ipv6());
-        for side in Side::ALL.into_iter().filter(|_| has_ipv6(routes) && !has_ipv6(&self.own_subnets)) {
-            script +=
-                &format!("address replace {} dev {DEVICE_NAME} nodad noprefixroute\n", pool.get_address(side, true));
-        }
-        for subnet in routes.difference(&self.own_subnets) {
-            let source = pool.get_address(Side::Application, subnet.addr().is_ipv6());
-            script += &format!("route replace {subnet} dev {DEVICE_NAME} src {source} metric {METRIC}\n");
-        }
-        script.extend(self.own_subnets.difference(routes).map(|it| format!("route delete {it} dev {DEVICE_NAME}\n")));
-        if script.is_empty() { Ok(()) } else { run_ip(&script).await }
-    }
+/// Returns the settings of the link and its addresses.
+pub fn list_device_settings(pool: Pool, has_ipv6: bool) -> BTreeSet<Setting> {
+    let addresses = [false, has_ipv6].into_iter().flat_map(|it| Side::ALL.map(|side| pool.get_address(side, it)));
+    addresses.map(Setting::Address).chain([Setting::Link]).collect()
+}
+
+fn parse_subnet(word: &str) -> Option<IpNet> {
+    word.parse().ok().or_else(|| word.parse::<IpAddr>().ok().map(IpNet::from))
 }
 
 /// Adds the fewest subnets that cover `subnet` without `holes`.
@@ -105,7 +206,7 @@ fn add_remainder(routes: &mut BTreeSet<IpNet>, subnet: IpNet, holes: &[IpNet]) {
     }
 }
 
-/// Tells when any route has changed.
+/// Tells when any link, address, route or rule has changed.
 pub struct RouteMonitor(AsyncFd<File>);
 
 impl RouteMonitor {

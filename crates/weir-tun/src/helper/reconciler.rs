@@ -1,0 +1,190 @@
+//! Compares the system's state with the one that the client's captures need, and repairs each difference.
+//!
+//! Routes and the resolver have a loop each, so that neither waits for the other's programs. A failed step is reported and
+//! repeated, and ends no session.
+
+use std::{
+    collections::BTreeSet,
+    convert::Infallible,
+    io,
+    net::{IpAddr, SocketAddr},
+    time::Duration,
+};
+
+use futures_util::TryStreamExt;
+use tokio::{io::AsyncWrite, net::UnixStream, sync::watch, time::sleep};
+use weir_directory::Destination;
+
+use super::{
+    cleanup::abort_broadcast_connections,
+    resolver::ResolverState,
+    routes::{RouteMonitor, RouteRequest, RouteTable},
+    settings::replace_settings,
+};
+use crate::{
+    Pool,
+    dns::router::Router,
+    names::MAX_DOMAIN_COUNT,
+    pool::Side,
+    protocol::{self, Capture, NetworkState},
+};
+
+/// How often the resolver's files are read, and a failed change is repeated.
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// That of fc00::/7. No client may take the default route.
+const MIN_PREFIX_LENGTH: u8 = 7;
+
+/// `None` until a capture has been applied.
+type StepResult = Option<Result<(), String>>;
+
+#[derive(Clone, Default, PartialEq)]
+struct Report {
+    state: NetworkState,
+    route_result: StepResult,
+    resolver_result: StepResult,
+}
+
+struct Reconciler<'a> {
+    pool: Pool,
+    router: &'a Router,
+    capture: watch::Sender<Option<Capture>>,
+    /// The computer's name servers, once they have been read.
+    resolvers: watch::Sender<Option<Vec<SocketAddr>>>,
+    report: watch::Sender<Report>,
+}
+
+/// Applies the client's captures to each state of the network, until the client ends.
+pub async fn follow_client(
+    mut socket: UnixStream,
+    router: &Router,
+    pool: Pool,
+    has_sender_filter: bool,
+) -> io::Result<()> {
+    let ((reader, mut writer), monitor) = (socket.split(), RouteMonitor::open()?);
+    let state = NetworkState { pool, has_sender_filter, ..NetworkState::default() };
+    let (capture, resolvers) = Default::default();
+    let report = watch::Sender::new(Report { state, ..Report::default() });
+    let reconciler = Reconciler { pool, router, capture, resolvers, report };
+    let receive_captures = protocol::receive_messages::<Capture>(reader).try_for_each(async |capture| {
+        router.names.write().clone_from(&capture.names);
+        reconciler.capture.send_replace(Some(check_capture(capture)?));
+        Ok(())
+    });
+    tokio::select! {
+        result = receive_captures => result,
+        result = reconciler.send_states(&mut writer) => result,
+        result = reconciler.follow_routes(&monitor) => result,
+        never = reconciler.follow_resolver() => match never {},
+    }
+}
+
+/// Wakes the receivers only if `update` has changed the value.
+fn update_value<T: Clone + PartialEq>(sender: &watch::Sender<T>, update: impl FnOnce(&mut T)) {
+    sender.send_if_modified(|value| {
+        let previous = value.clone();
+        update(value);
+        *value != previous
+    });
+}
+
+impl Reconciler<'_> {
+    async fn send_states(&self, writer: &mut (impl AsyncWrite + Unpin)) -> io::Result<()> {
+        let (mut reports, mut previous_error) = (self.report.subscribe(), None);
+        loop {
+            let Report { mut state, route_result, resolver_result } = reports.borrow_and_update().clone();
+            state.is_configured = route_result == Some(Ok(())) && resolver_result == Some(Ok(()));
+            state.error = [route_result, resolver_result].into_iter().find_map(|result| result?.err());
+            if let Some(error) = state.error.as_ref().filter(|_| state.error != previous_error) {
+                tracing::warn!(event = "tun_failed", error);
+            }
+            protocol::send_message(writer, &state).await?;
+            previous_error = state.error;
+            let _ = reports.changed().await;
+        }
+    }
+
+    async fn follow_routes(&self, monitor: &RouteMonitor) -> io::Result<()> {
+        let (mut captures, mut resolvers) = (self.capture.subscribe(), self.resolvers.subscribe());
+        let (mut table, mut request, mut broadcast_addresses) = (None, RouteRequest::default(), BTreeSet::new());
+        loop {
+            let mut has_failed = false;
+            let inputs = (captures.borrow_and_update().clone(), resolvers.borrow_and_update().clone());
+            if let (Some(Capture { subnets, excluded_addresses, flows, .. }), Some(servers)) = inputs {
+                let has_ipv6 = request.has_ipv6 || subnets.iter().any(|subnet| subnet.addr().is_ipv6());
+                let excluded_addresses = servers.iter().map(SocketAddr::ip).chain(excluded_addresses).collect();
+                request = RouteRequest { subnets, excluded_addresses, flows, has_ipv6 };
+                let result = self.repair_routes(&mut table, &request, &mut broadcast_addresses).await;
+                has_failed = result.is_err();
+                update_value(&self.report, |it| it.route_result = Some(result.map_err(|error| error.to_string())));
+            }
+            tokio::select! {
+                result = monitor.wait_for_change() => (table = None, result?).0,
+                () = sleep(POLL_INTERVAL), if has_failed => {}
+                _ = captures.changed() => {}
+                _ = resolvers.changed() => {}
+            }
+        }
+    }
+
+    /// `cached_table` is set only while it is current. No connection is open to `broadcast_addresses`.
+    async fn repair_routes(
+        &self,
+        cached_table: &mut Option<RouteTable>,
+        request: &RouteRequest,
+        broadcast_addresses: &mut BTreeSet<IpAddr>,
+    ) -> io::Result<()> {
+        let table = match cached_table.take() {
+            Some(table) => table,
+            None => RouteTable::read().await?,
+        };
+        let conflicts = table.list_pool_conflicts(self.pool, &request.excluded_addresses);
+        update_value(&self.report, |Report { state, .. }| {
+            (state.routes, state.pool_conflicts) = (table.other_routes.clone(), conflicts.clone());
+        });
+        let settings = table.plan_settings(self.pool, request);
+        let result = replace_settings(&table.own_settings, &settings).await;
+        for &address in table.broadcast_addresses.difference(broadcast_addresses).filter(|it| !it.is_loopback()) {
+            super::log_failure(abort_broadcast_connections(self.pool, address).await);
+        }
+        broadcast_addresses.clone_from(&table.broadcast_addresses);
+        *cached_table = Some(table).filter(|table| table.own_settings == settings);
+        result.and(conflicts.into_iter().find(|&it| self.pool.find_side(it).is_some()).map_or(Ok(()), |address| {
+            Err(io::Error::other(format!(
+                "another link uses the device's address {address}; run `weir tun install` with another --pool"
+            )))
+        }))
+    }
+
+    async fn follow_resolver(&self) -> Infallible {
+        let (server, mut applied_domains) = (self.pool.get_address(Side::Application, false), None);
+        let mut captures = self.capture.subscribe();
+        loop {
+            let resolver = ResolverState::read(server);
+            self.router.resolvers.write().clone_from(&resolver.servers);
+            update_value(&self.resolvers, |it| *it = Some(resolver.servers.clone()));
+            update_value(&self.report, |it| it.state.resolvers.clone_from(&resolver.servers));
+            let domains = captures.borrow_and_update().as_ref().map(|capture| capture.domains.clone());
+            if let Some(domains) = domains
+                && applied_domains.as_ref().is_none_or(|(state, applied)| (state, applied) != (&resolver, &domains))
+            {
+                let result = resolver.route_domains(server, &domains).await.map_err(|error| error.to_string());
+                applied_domains = result.is_ok().then_some((resolver, domains));
+                update_value(&self.report, |it| it.resolver_result = Some(result));
+            }
+            let _ = tokio::time::timeout(POLL_INTERVAL, captures.changed()).await;
+        }
+    }
+}
+
+/// The client is not trusted with the arguments of a program that runs as root.
+fn check_capture(mut capture: Capture) -> io::Result<Capture> {
+    let is_name = |domain: &String| Destination::new(domain, None).is_ok_and(|it| it.host() == domain);
+    // One label that is too long for DNS would make systemd-resolved refuse all domains.
+    capture.domains.retain(|domain| is_name(domain) && domain.split('.').all(|label| (1..64).contains(&label.len())));
+    capture.subnets.retain(|subnet| subnet.prefix_len() >= MIN_PREFIX_LENGTH && *subnet == subnet.trunc());
+    capture.flows.retain(|&(port, remote)| ![port, remote.port()].contains(&0));
+    match capture.domains.len() {
+        1..=MAX_DOMAIN_COUNT => Ok(capture),
+        count => Err(io::Error::other(format!("the client sent {count} domains, expected 1 to {MAX_DOMAIN_COUNT}"))),
+    }
+}
