@@ -9,16 +9,31 @@ use std::{
 };
 
 use weir_directory::{Directory, Name, PublicKeys};
+use weir_enrollment::api::HeldLog;
 
-use crate::log_store::StoreStatus;
+use crate::{log_store::StoreStatus, snapshot::Snapshot};
+
+/// A restoration can look like one heartbeat or write, but only a running replica makes two within this time.
+const MAX_ACTIVITY_INTERVAL: Duration = Duration::from_secs(3);
+
+/// A node whose log and directory the controller holds.
+pub(crate) struct Report {
+    pub keys: PublicKeys,
+    pub directory_version: u64,
+    pub log: HeldLog,
+}
 
 pub(crate) struct CatchUp {
-    started_at: Instant,
-    first_status: StoreStatus,
+    pub started_at: Instant,
+    /// The log had entries at the start.
+    had_log: bool,
+    last_status: StoreStatus,
+    /// When the database last showed a heartbeat or a write of a replica that had caught up.
+    activity_at: Option<Instant>,
+    has_other_replica: bool,
     /// No replica has ever served the database, so no copy can have more.
     is_first_start: bool,
-    /// The nodes whose logs and directories the controller holds.
-    pub reporters: HashMap<Name, PublicKeys>,
+    pub reporters: HashMap<Name, Report>,
     /// Those that the log lacks so far, with their sources. Another relay's log may still bring them.
     pub directories: Vec<(Name, Directory)>,
     /// What the catch-up has added to the log.
@@ -30,7 +45,10 @@ impl CatchUp {
     pub fn new(first_status: StoreStatus, is_first_start: bool) -> Self {
         Self {
             started_at: Instant::now(),
-            first_status,
+            had_log: first_status.position.sequence > 0,
+            last_status: first_status,
+            activity_at: None,
+            has_other_replica: false,
             is_first_start,
             reporters: HashMap::new(),
             directories: Vec::new(),
@@ -39,26 +57,52 @@ impl CatchUp {
         }
     }
 
-    /// Returns how many of the enrolled relays have reported, and how many there are. `stored` is the log's directory.
-    pub fn count_reports(&self, stored: &Directory) -> (usize, usize) {
-        let directories = self.directories.iter().map(|(_, directory)| directory).chain([stored]);
-        let newest = directories.max_by_key(|directory| directory.version()).unwrap_or(stored);
-        let reported =
-            newest.enrolled_relays().filter(|(name, relay)| self.reporters.get(*name) == relay.keys.as_ref());
-        (reported.count(), newest.enrolled_relays().count())
+    pub fn record_status(&mut self, status: StoreStatus) {
+        let previous = std::mem::replace(&mut self.last_status, status);
+        if status.heartbeat_count > previous.heartbeat_count
+            || (status.is_served && status.position.sequence > previous.position.sequence)
+        {
+            let previous_time = self.activity_at.replace(Instant::now());
+            self.has_other_replica = previous_time.is_some_and(|time| time.elapsed() < MAX_ACTIVITY_INTERVAL);
+        }
+    }
+
+    /// Returns how many of the enrolled relays count towards a majority, and how many there are.
+    pub fn count_reports(&self, stored: &Snapshot) -> (usize, usize) {
+        let reports = self.list_reports(stored);
+        (reports.iter().flatten().filter(|report| self.is_complete(report, stored)).count(), reports.len())
+    }
+
+    /// Returns an element for each enrolled relay.
+    fn list_reports(&self, stored: &Snapshot) -> Vec<Option<&Report>> {
+        let directories = self.directories.iter().map(|(_, directory)| directory).chain([&stored.directory]);
+        let newest = directories.max_by_key(|directory| directory.version()).unwrap_or(&stored.directory);
+        let is_included = |report: &Report| stored.find_shared_position(report.log.position).is_some();
+        let relays = newest.enrolled_relays();
+        relays
+            .map(|(name, relay)| self.reporters.get(name).filter(|it| Some(it.keys) == relay.keys && is_included(it)))
+            .collect()
+    }
+
+    /// Returns whether the relay of `report` still has every entry that it has confirmed, if it can have confirmed any.
+    fn is_complete(&self, report: &Report, stored: &Snapshot) -> bool {
+        let import_version = stored.marks.import.version;
+        let is_before_log =
+            import_version > 0 && (stored.blocks.is_empty() || report.directory_version < import_version);
+        let is_unserved =
+            self.is_first_start && self.had_log && self.reporters.values().all(|it| it.log.position.sequence == 0);
+        is_before_log || is_unserved || !report.log.details.is_some_and(|it| it.is_partial)
     }
 
     /// Returns the evidence that ends the catch-up, if there is any. A majority waits `period` for the other relays.
-    pub fn find_evidence(&self, stored: &Directory, status: StoreStatus, period: Duration) -> Option<&'static str> {
+    pub fn find_evidence(&self, stored: &Snapshot, period: Duration) -> Option<&'static str> {
         let (reported_count, relay_count) = self.count_reports(stored);
-        let is_new_network = relay_count == 0 && self.is_first_start && stored.version() > 0;
-        let has_other_replica = status.heartbeat_count > self.first_status.heartbeat_count
-            || (status.is_served && status.position.sequence > self.first_status.position.sequence);
+        let is_new_network = relay_count == 0 && self.is_first_start && stored.directory.version() > 0;
         if !self.has_read_own_copy {
             None
-        } else if has_other_replica && stored.version() > 0 {
+        } else if self.has_other_replica && stored.directory.version() > 0 {
             Some("replica")
-        } else if relay_count > 0 && reported_count == relay_count {
+        } else if relay_count > 0 && self.list_reports(stored).iter().all(Option::is_some) {
             Some("all_relays")
         } else {
             let has_majority = is_new_network || 2 * reported_count > relay_count;

@@ -152,7 +152,7 @@ impl Controller {
 
     pub(crate) fn check_caught_up(&self) -> Result<(), Refusal> {
         let Some(catch_up) = &*self.catch_up.borrow() else { return Ok(()) };
-        let (reported_count, relay_count) = catch_up.count_reports(&self.get_snapshot().directory);
+        let (reported_count, relay_count) = catch_up.count_reports(&self.get_snapshot());
         Err(Refusal::CatchingUp { reported_count, relay_count })
     }
 

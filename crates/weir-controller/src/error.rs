@@ -50,6 +50,11 @@ pub enum Error {
         "block {sequence} of the log in the database {cause}; restore a backup, or start from an empty database with `weir admin recover`"
     )]
     InvalidLog { sequence: u64, cause: &'static str },
+    #[error(
+        "block {sequence} in the log of {holder} is intact, but this controller cannot use it, and may have an older \
+         release or `network-key` than the one that wrote it: {cause}"
+    )]
+    UnusableCopy { holder: weir_directory::Name, sequence: u64, cause: String },
     #[error("the log is from a later release: {0}")]
     UpgradeRequired(#[from] UnknownRecordError),
     #[error("{operation}: {error}")]

@@ -37,6 +37,8 @@ mod poll_contacts;
 mod postgresql;
 mod reconciliation;
 mod recovery;
+#[cfg(test)]
+mod recovery_tests;
 mod replication;
 pub mod scim;
 mod scim_resources;

@@ -19,6 +19,8 @@ use crate::{
 
 /// Bounds how long another replica's write takes to reach the polls that this one holds.
 const REFRESH_INTERVAL: Duration = Duration::from_millis(100);
+/// A catch-up needs two reads to see another replica.
+const CATCH_UP_REFRESH_INTERVAL: Duration = Duration::from_millis(40);
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
 /// SQLite has no other replica, so its heartbeat only shows that writes succeed.
 const SQLITE_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(2);
@@ -73,7 +75,8 @@ impl Maintenance {
             if let Err(error) = &result {
                 tracing::error!(event = "maintenance_failed", %error);
             }
-            tokio::time::sleep(if result.is_ok() { REFRESH_INTERVAL } else { RETRY_DELAY }).await;
+            let interval = self.controller.check_caught_up().map_or(CATCH_UP_REFRESH_INTERVAL, |()| REFRESH_INTERVAL);
+            tokio::time::sleep(if result.is_ok() { interval } else { RETRY_DELAY }).await;
         }
     }
 

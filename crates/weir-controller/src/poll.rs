@@ -9,10 +9,11 @@ use weir_enrollment::{
 };
 
 use crate::{
+    catch_up::Report,
     controller::Controller,
     error::Error,
     poll_contacts::CopyStatus,
-    recovery::{CopyState, Source},
+    recovery::{CopyState, Source, find_transfer_start},
     snapshot::{BlockSummary, Snapshot},
 };
 
@@ -51,6 +52,14 @@ impl Controller {
                 CopyState::TruncationRequired { sequence } => return Ok(PollReply::TruncateLog { sequence }),
             }
         }
+        let held_log = held_log.filter(|_| is_log_included);
+        let shared = held_log.and_then(|held| self.get_snapshot().find_shared_position(held.position));
+        // A relay of version 0.3.0 can drop a merged branch only in place.
+        if let Some((HeldLog { position, details: None, .. }, shared)) = held_log.zip(shared)
+            && shared != position
+        {
+            return Ok(PollReply::TruncateLog { sequence: shared.sequence });
+        }
         let mut is_directory_included = true;
         if let Some((_, digest)) = request.held
             && !self.has_directory(digest)
@@ -62,16 +71,18 @@ impl Controller {
         }
         // An empty disk says nothing about the revocations that the network has seen.
         if request.held.is_some() && is_log_included && is_directory_included {
+            let report = Report { keys: *keys, directory_version: held_version, log: held_log.unwrap_or_default() };
             self.catch_up.send_if_modified(|it| {
-                it.as_mut().is_some_and(|it| it.reporters.insert(name.clone(), *keys).is_none())
+                it.as_mut().is_some_and(|it| it.reporters.insert(name.clone(), report).is_none())
             });
         }
-        let held_log = held_log.filter(|_| is_log_included);
-        if let Some(held) = held_log.filter(|_| is_listed())
-            && let Some(summary) = self.get_snapshot().find_summary(held.position)
+        if let Some((held, shared)) = held_log.zip(shared).filter(|_| is_listed())
+            && let snapshot = self.get_snapshot()
+            && let Some((summary, start)) = snapshot.find_summary(shared).zip(find_transfer_start(&snapshot, held))
         {
+            // An unfinished replacement shows progress, and confirms nothing.
             let BlockSummary { version, command_version, .. } = summary;
-            let (block_count, is_writable) = (held.position.sequence, held.is_writable);
+            let (block_count, is_writable) = (start.sequence, held.is_writable);
             self.poll_contacts.record_copy(name, CopyStatus { version, command_version, block_count, is_writable });
         }
         self.wait_until_caught_up(request.wait.min(MAX_CATCH_UP_WAIT)).await?;
@@ -79,7 +90,8 @@ impl Controller {
             return Err(AdmissionError::NotListed.into());
         }
 
-        let position = held_log.filter(|held| held.is_writable).map(|held| held.position);
+        let held_log = held_log.filter(|held| held.is_writable);
+        let position = held_log.map(|held| held.position);
         let has_news = |snapshot: &Arc<Snapshot>| {
             let copy = position.and_then(|position| Some((position.sequence, snapshot.find_summary(position)?)));
             // Other relays take enrollments in batches, at the end of their polls.
@@ -89,7 +101,8 @@ impl Controller {
                     || (missing_count > 0 && self.poll_contacts.is_witness(name))
                     || missing_count > snapshot.count_transfer_blocks(sequence)
             });
-            snapshot.directory.version() > held_version || needs_blocks
+            let needs_replacement = position.is_some() && copy.is_none();
+            snapshot.directory.version() > held_version || needs_blocks || needs_replacement
         };
         let (mut snapshots, mut catch_up) = (self.snapshot.subscribe(), self.catch_up.subscribe());
         tokio::select! {
@@ -102,13 +115,15 @@ impl Controller {
         let (directory, base_version) = (&snapshot.directory, if is_directory_included { held_version } else { 0 });
         let update =
             (directory.version() > held_version).then(|| directory.create_update(base_version, Scope::Full).into());
-        let blocks = match position {
-            // A long transfer must not delay a revocation.
-            Some(position) if update.is_none() || snapshot.is_small_transfer(position) => {
-                self.load_transfer(&snapshot, position).await?
-            }
-            _ => Vec::new(),
+        // A long transfer must not delay a revocation.
+        let is_small = |held| find_transfer_start(&snapshot, held).is_some_and(|it| snapshot.is_small_transfer(it));
+        let Some(held) = held_log.filter(|held| update.is_none() || is_small(*held)) else {
+            return Ok(PollReply::Changes { update, blocks: Vec::new() });
         };
-        Ok(PollReply::Changes { update, blocks })
+        let transfer = self.load_transfer(&snapshot, held).await?;
+        Ok(match transfer.previous == held.position {
+            true => PollReply::Changes { update, blocks: transfer.blocks },
+            false => PollReply::ReplaceLog { update, transfer },
+        })
     }
 }

@@ -6,12 +6,13 @@ use std::{
     time::Duration,
 };
 
-use weir_directory::{Directory, KeyChain, LogPosition, Name, Scope, Update};
-use weir_enrollment::api::Refusal;
+use weir_directory::{Directory, KeyChain, LogPosition, LogTransfer, Name, Scope, Update};
+use weir_enrollment::api::{HeldLog, Refusal};
 
 use crate::{
     account::{Account, list_changed_names},
     branch::{Branch, Upload},
+    catch_up::CatchUp,
     controller::{CONTROLLER_ACTOR, Controller},
     entry::{AuditEntry, Recovery},
     error::Error,
@@ -30,13 +31,14 @@ const RESTORED_BLOCKS_PER_STATEMENT: usize = 256;
 
 /// What the holder of a copy of the log does next.
 pub(crate) enum CopyState {
-    /// The copy is a prefix of the log.
+    /// The copy is a prefix of the log, or a branch that the log has merged.
     Included,
     /// It waits for an admin.
     Untrusted,
     BlocksRequired {
         sequence: u64,
     },
+    /// The other blocks are damaged, or are part of an incomplete entry.
     TruncationRequired {
         sequence: u64,
     },
@@ -75,8 +77,11 @@ impl Controller {
         }
         self.read_own_copy().await?;
         let (snapshot, period) = (self.get_snapshot(), self.config.catch_up_period);
-        let evidence =
-            self.catch_up.borrow().as_ref().and_then(|it| it.find_evidence(&snapshot.directory, status, period));
+        self.catch_up.send_if_modified(|it| {
+            it.iter_mut().for_each(|state| state.record_status(status));
+            false
+        });
+        let evidence = self.catch_up.borrow().as_ref().and_then(|it| it.find_evidence(&snapshot, period));
         match evidence {
             Some(source) if !self.branches.lock().await.has_upload_in_progress() => {
                 self.end_catch_up(CONTROLLER_ACTOR, source, |_, _| {}).await
@@ -113,10 +118,16 @@ impl Controller {
     ) -> Result<(), Error> {
         // It keeps a poll from adding to the catch-up after the write below.
         let _branches = self.branches.lock().await;
-        let pending = self.catch_up.borrow().as_ref().map(|it| (it.directories.clone(), it.restored.clone()));
-        let Some((mut directories, restored)) = pending else { return Ok(()) };
+        let pending =
+            self.catch_up.borrow().as_ref().map(|it| (it.started_at, it.directories.clone(), it.restored.clone()));
+        let Some((started_at, mut directories, restored)) = pending else { return Ok(()) };
+        // A restoration under the running replica starts another catch-up, which needs its own evidence.
+        let is_same = |state: &CatchUp| state.started_at == started_at;
         directories.sort_by_key(|(_, directory)| std::cmp::Reverse(directory.version()));
         let record_catch_up = |transaction: &mut Transaction<'_>| {
+            if !self.catch_up.borrow().as_ref().is_some_and(is_same) {
+                return Err(Refusal::Unavailable.into());
+            }
             let mut recovery = Recovery { restored: restored.clone(), ..Recovery::default() };
             for (source, directory) in &directories {
                 transaction.merge_directory(directory, source, true, &mut recovery);
@@ -131,7 +142,7 @@ impl Controller {
         let ((), snapshot) = self.write(actor, WriteMode::Recovery, record_catch_up).await?;
         delete_earlier_state(&mut *self.database.pool.acquire().await?, &self.state_directory).await?;
         tracing::info!(event = "caught_up", source, version = snapshot.directory.version());
-        self.catch_up.send_replace(None);
+        self.catch_up.send_if_modified(|it| it.take_if(|state| is_same(state)).is_some());
         Ok(())
     }
 
@@ -148,18 +159,30 @@ impl Controller {
         Ok(())
     }
 
-    /// Returns the position of the replica's own copy, if it is a prefix of the log afterwards.
-    async fn compare_own_copy(&self) -> Result<Option<LogPosition>, Error> {
+    /// Returns the replica's own copy, if the log has all of its changes afterwards.
+    async fn compare_own_copy(&self) -> Result<Option<HeldLog>, Error> {
         let mut blocks = None;
         loop {
-            let position = self.log_copy.get_held_log().await.position;
-            match self.receive_log(&Source::create_local(), position, blocks.take()).await? {
-                CopyState::Included => return Ok(Some(position)),
-                CopyState::BlocksRequired { sequence } => {
-                    blocks = Some(self.log_copy.read_blocks(sequence).await.unwrap_or_default())
+            let held = self.log_copy.get_held_log().await;
+            let is_usable = match self.receive_log(&Source::create_local(), held.position, blocks.take()).await {
+                Ok(CopyState::Included) => return Ok(Some(held)),
+                Ok(CopyState::BlocksRequired { sequence }) => {
+                    blocks = self.log_copy.read_blocks(sequence).await.ok();
+                    // After a read error, the copy ends before the damage.
+                    blocks.is_some() || self.log_copy.get_held_log().await.position != held.position
                 }
-                CopyState::TruncationRequired { sequence } if self.log_copy.truncate(sequence).await.is_ok() => {}
-                CopyState::TruncationRequired { .. } | CopyState::Untrusted => return Ok(None),
+                Ok(CopyState::TruncationRequired { sequence }) => {
+                    self.log_copy.truncate(held.position, sequence).await.is_ok()
+                }
+                Ok(CopyState::Untrusted) => false,
+                Err(error @ Error::UnusableCopy { .. }) => {
+                    tracing::error!(event = "log_not_saved", %error);
+                    false
+                }
+                Err(error) => return Err(error),
+            };
+            if !is_usable {
+                return Ok(None);
             }
         }
     }
@@ -168,21 +191,29 @@ impl Controller {
     pub(crate) async fn extend_own_copy(&self) -> Result<(), Error> {
         while self.log_copy.get_held_log().await.is_writable
             && self.check_caught_up().is_ok()
-            && let Some(position) = self.compare_own_copy().await?
-            && position != self.get_snapshot().position()
+            && let Some(held) = self.compare_own_copy().await?
+            && held.position != self.get_snapshot().position()
         {
-            self.log_copy.start_append(self.load_transfer(&self.get_snapshot(), position).await?).await;
+            self.log_copy.start_transfer(held.position, self.load_transfer(&self.get_snapshot(), held).await?).await;
         }
         Ok(())
     }
 
-    /// Loads the next blocks for a copy that ends at `position`.
-    pub(crate) async fn load_transfer(&self, snapshot: &Snapshot, position: LogPosition) -> Result<Vec<Block>, Error> {
-        if !snapshot.includes_position(position) || position == snapshot.position() {
-            return Ok(Vec::new());
+    /// Loads the next blocks for the copy `held`, or for its replacement. It fails unless `snapshot` has all the changes
+    /// of that copy.
+    pub(crate) async fn load_transfer(&self, snapshot: &Snapshot, held: HeldLog) -> Result<LogTransfer, Error> {
+        let previous = find_transfer_start(snapshot, held).ok_or(Refusal::Unavailable)?;
+        let count = snapshot.count_transfer_blocks(previous.sequence);
+        let blocks = match count {
+            0 => Vec::new(),
+            _ => load_blocks(&mut *self.database.pool.acquire().await?, previous.sequence, count).await?,
+        };
+        let end = blocks.last().map_or(previous, Block::compute_position);
+        // The database may have been restored since `snapshot`.
+        if end.sequence != previous.sequence + count || !snapshot.includes_position(end) {
+            return Err(Refusal::Unavailable.into());
         }
-        let count = snapshot.count_transfer_blocks(position.sequence);
-        load_blocks(&mut *self.database.pool.acquire().await?, position.sequence, count).await
+        Ok(LogTransfer { previous, blocks, is_last: end == snapshot.position() })
     }
 
     /// Compares the copy that ends at `end` with the log. `blocks` are those that the previous call required.
@@ -192,51 +223,43 @@ impl Controller {
         end: LogPosition,
         mut blocks: Option<Vec<Block>>,
     ) -> Result<CopyState, Error> {
-        if blocks.is_none() && self.get_snapshot().includes_position(end) {
+        if blocks.is_none() && self.get_snapshot().find_shared_position(end).is_some() {
+            // An abandoned upload would hold up the catch-up until its timeout.
+            if let Ok(mut branches) = self.branches.try_lock() {
+                branches.uploads.remove(&source.name);
+            }
             return Ok(CopyState::Included);
         }
         let (mut branches, name) = (self.branches.lock().await, &source.name);
+        let mut pending = branches.uploads.remove(name).filter(|it| it.end == end);
         loop {
-            let (stored, upload) = (self.get_snapshot(), branches.uploads.remove(name).filter(|it| it.end == end));
+            let stored = self.get_snapshot();
             branches.remove_settled(&stored);
-            if stored.includes_position(end) {
+            if stored.find_shared_position(end).is_some() {
                 return Ok(CopyState::Included);
-            } else if let Some(&sequence) = stored.known_hashes.get(&end.hash).filter(|it| **it < end.sequence) {
-                return Ok(CopyState::TruncationRequired { sequence });
             } else if branches.untrusted_logs.get(name).is_some_and(|(position, _)| *position == end) {
                 return Ok(CopyState::Untrusted);
-            } else if upload.is_none() && !branches.has_upload_slot() {
+            } else if pending.is_none() && !branches.has_upload_slot() {
                 return Err(self.check_caught_up().err().unwrap_or(Refusal::Unavailable).into());
             }
-            let empty = Snapshot::create_empty(&self.key_file);
-            let base = if end.sequence > stored.position().sequence { &stored } else { &empty };
-            let mut upload = upload.unwrap_or_else(|| Upload::new(end, base, &self.key_file));
-            let is_complete = match blocks.take() {
-                Some(blocks) if blocks.first().is_none_or(|first| first.previous == upload.position()) => {
-                    !upload.add_blocks(blocks, &stored, &self.key_file)
-                }
-                Some(blocks) if blocks[0].previous.sequence == upload.position().sequence => {
-                    // The copy does not continue the stored log, so all of it is needed to find where they part.
-                    // The stored log may have grown since the upload started.
-                    let is_damaged = !upload.has_assumed_prefix();
-                    if !is_damaged {
-                        upload = Upload::new(end, &empty, &self.key_file);
-                    }
-                    is_damaged
-                }
-                _ => false,
-            };
-            if !is_complete {
+            let mut upload = pending.take().filter(|it| it.starts_within(&stored)).unwrap_or_else(|| {
+                let empty = Snapshot::create_empty(&self.key_file);
+                let start = if end.sequence > stored.position().sequence { &stored } else { &empty };
+                Upload::new(end, start, &self.key_file)
+            });
+            upload.add_blocks(blocks.take().unwrap_or_default(), name, &stored, &self.key_file)?;
+            if !upload.is_finished() {
                 let sequence = upload.position().sequence;
                 branches.uploads.insert(name.clone(), upload);
                 return Ok(CopyState::BlocksRequired { sequence });
             }
-            let mut branch = upload.into_branch();
-            if branch.head.position() == branch.base.position() {
-                return Ok(CopyState::TruncationRequired { sequence: branch.shared_count.min(end.sequence - 1) });
+            let head = upload.get_head_position();
+            if stored.find_shared_position(head).is_some() {
+                return Ok(CopyState::TruncationRequired { sequence: head.sequence.min(end.sequence - 1) });
             }
+            let mut branch = upload.create_branch(&stored, &self.key_file)?;
             self.advance_base(&mut branch, &stored).await?;
-            let (head, key_index) = (branch.head.position(), branch.head.directory.head().chain.newest_index());
+            let key_index = branch.head.directory.head().chain.newest_index();
             if key_index < stored.authority.oldest_key_index {
                 if source.is_known {
                     tracing::error!(event = "untrusted_copy", source = %name, key_index);
@@ -244,12 +267,11 @@ impl Controller {
                 }
                 return Ok(CopyState::Untrusted);
             }
-            self.restore_branch(&branch, name).await?;
-            if head != end {
-                let is_included = self.get_snapshot().includes_position(head);
-                let sequence = if is_included { head.sequence } else { branch.shared_count };
-                return Ok(CopyState::TruncationRequired { sequence: sequence.min(end.sequence - 1) });
+            self.restore_branch(&branch, &stored, name).await?;
+            if self.get_snapshot().position() == stored.position() {
+                return Err(Refusal::Unavailable.into());
             }
+            pending = Some(upload);
         }
     }
 
@@ -278,7 +300,8 @@ impl Controller {
         Ok(())
     }
 
-    async fn restore_branch(&self, branch: &Branch, source: &Name) -> Result<(), Error> {
+    /// Does nothing if the log has gained some of the changes of `branch` since that was compared with `stored`.
+    async fn restore_branch(&self, branch: &Branch, stored: &Snapshot, source: &Name) -> Result<(), Error> {
         let is_appended = self.append_branch(branch).await?;
         let version = branch.head.directory.version();
         tracing::warn!(event = "directory_recovered", %source, version, is_fork = !is_appended);
@@ -293,6 +316,9 @@ impl Controller {
             return Ok(());
         }
         let record_branch = |transaction: &mut Transaction<'_>| {
+            if !is_appended && !branch.is_current(stored, transaction.base) {
+                return Ok(());
+            }
             let mut recovery = Recovery { restored: vec![description.clone()], ..Recovery::default() };
             transaction.merge_branch(branch, &mut recovery);
             transaction.record_recovery(recovery);
@@ -323,6 +349,9 @@ impl Controller {
                 blocks = if is_appended { &blocks[count..] } else { &[] };
             }
             self.synchronize_snapshot(&mut guard).await?;
+            if self.get_snapshot().position() == stored.position() {
+                return Err(Refusal::Unavailable.into());
+            }
         }
     }
 
@@ -392,6 +421,13 @@ impl Controller {
         logs.sort_by_key(|(_, branch)| std::cmp::Reverse(branch.head.position().sequence));
         UntrustedCopies { logs, directories: branches.untrusted_directories.clone().into_iter().collect() }
     }
+}
+
+/// Returns what the next blocks for the copy `held` follow, if `snapshot` has all the changes of that copy.
+pub(crate) fn find_transfer_start(snapshot: &Snapshot, held: HeldLog) -> Option<LogPosition> {
+    let shared = snapshot.find_shared_position(held.position)?;
+    let replacement = held.details.and_then(|it| it.replacement);
+    Some(replacement.filter(|it| shared != held.position && snapshot.includes_position(*it)).unwrap_or(shared))
 }
 
 /// Each with its source. The longest log comes first.

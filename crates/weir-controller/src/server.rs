@@ -367,7 +367,9 @@ impl Caller<'_> {
         if signed.credential.role == Role::Client {
             return Err(AdmissionError::WrongRole.into());
         }
+        let uri = request.uri().clone();
         let request: PollRequest = read_body(request, MAX_AUTHENTICATED_REQUEST_SIZE).await?;
+        let request = request.with_query(uri.query()).ok_or_else(|| refuse_input(None, "the query is malformed"))?;
         let answer_poll = |request| self.controller.answer_poll(&signed.credential, request);
         self.controller.poll_contacts.track_poll(&signed.credential, request, answer_poll).await
     }

@@ -107,6 +107,17 @@ impl Snapshot {
         self.find_summary(position).is_some()
     }
 
+    /// Returns the end of a prefix that this log shares with the one that ends at `end`, if it has all of that one's
+    /// changes: `end` itself, or where a branch that it has merged parted.
+    pub fn find_shared_position(&self, end: LogPosition) -> Option<LogPosition> {
+        if self.includes_position(end) {
+            return Some(end);
+        }
+        let sequence = *self.known_hashes.get(&end.hash).filter(|it| **it < end.sequence)?;
+        let Some(index) = sequence.checked_sub(1) else { return Some(LogPosition::default()) };
+        Some(LogPosition { sequence, hash: self.blocks.get(index as usize)?.hash })
+    }
+
     /// Returns how many of the blocks after the first `sequence` make up one transfer.
     pub fn count_transfer_blocks(&self, sequence: u64) -> u64 {
         let get_size = |sequence: u64| sequence.checked_sub(1).map_or(0, |it| self.blocks[it as usize].total_size);

@@ -6,6 +6,7 @@
 pub mod access;
 mod account_lease;
 mod authority;
+mod block_file;
 mod contents;
 mod credential;
 mod destination;
@@ -51,7 +52,7 @@ use fingerprint::Fingerprint;
 pub use head::{Head, SignedHead};
 pub use host_entry::{HostEntry, HostEntryError, HostPattern};
 pub use keys::{KeyChain, NodeKeys, PublicKeys, Signature, SigningKey, VerifyingKey};
-pub use log::{LogBlock, LogPosition};
+pub use log::{LogBlock, LogPosition, LogTransfer};
 pub use log_file::LogFile;
 pub use mesh::{Mesh, Placement};
 pub use name::{Name, NameError};

@@ -25,6 +25,16 @@ pub struct LogBlock {
     pub ciphertext: Vec<u8>,
 }
 
+/// The next blocks for a copy of the log.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct LogTransfer {
+    /// What `blocks` follow.
+    pub previous: LogPosition,
+    pub blocks: Vec<Signed<LogBlock>>,
+    /// The log ends with them.
+    pub is_last: bool,
+}
+
 impl LogBlock {
     /// The most bytes of an entry that one block holds.
     pub const MAX_PLAINTEXT_SIZE: usize = 256 << 10;

@@ -1,128 +1,162 @@
 //! A copy of the controllers' log in a state directory.
 //!
-//! The file is a series of blocks, each after its length as four big-endian bytes. The hash chain exposes a torn or
-//! damaged write, and the copy then ends before it.
+//! It drops a valid block only when a complete replacement is renamed over it. A second file records where the copy
+//! ended, so that a copy which has lost blocks is known to be partial.
 
 use std::{
-    fs::{File, OpenOptions},
-    io::{self, BufReader, Read, Seek, SeekFrom, Write},
-    path::Path,
+    fs::{self, OpenOptions},
+    io::{self, Write},
+    path::{Path, PathBuf},
 };
 
-use crate::{LogBlock, LogPosition, Signed, StateDirectory, decode, encode, write_private_file};
+use crate::{
+    LogBlock, LogPosition, LogTransfer, Signed, StateDirectory, block_file::BlockFile, decode_prefix, encode,
+    write_private_file,
+};
 
 const FILE_NAME: &str = "control-log";
-const MAX_FRAME_SIZE: usize = 2 * LogBlock::MAX_PLAINTEXT_SIZE;
-/// The offset of one block in this many is kept in memory.
-const INDEX_STRIDE: u64 = 64;
+const REPLACEMENT_FILE_NAME: &str = "control-log.new";
+const END_FILE_NAME: &str = "control-log.end";
+/// The recorded end of a copy that may have lost any number of blocks. No log includes it.
+const UNKNOWN_END: LogPosition = LogPosition { sequence: u64::MAX, hash: [0; 32] };
 
 pub struct LogFile {
-    file: File,
-    position: LogPosition,
-    /// Of the valid blocks, in bytes. A failed write may have left more.
-    size: u64,
-    /// Element `index` is the offset after `index * INDEX_STRIDE` blocks.
-    offsets: Vec<u64>,
+    directory: PathBuf,
+    blocks: BlockFile,
+    replacement: Option<BlockFile>,
+    /// Of the last complete entry that the copy has had.
+    recorded_end: LogPosition,
+    is_end_saved: bool,
+    is_partial: bool,
 }
 
 impl LogFile {
-    /// Opens or creates the file, and reads all of it.
+    /// Opens or creates the file, reads all of it, and makes what it has read durable.
     pub fn open(state_directory: &StateDirectory) -> io::Result<Self> {
         let path = state_directory.path().join(FILE_NAME);
         if !path.try_exists()? {
             write_private_file(&path, &[])?;
         }
-        Self::scan_file(&path, OpenOptions::new().read(true).write(true))
+        let mut log = Self::load_files(state_directory.path(), OpenOptions::new().read(true).write(true))?;
+        log.discard_replacement();
+        log.blocks.rewrite_blocks(log.recorded_end.sequence)?;
+        sync_directory(&log.directory)?;
+        Ok(log)
     }
 
     /// Like [`Self::open`], for a file that another process may be writing.
     pub fn open_read_only(state_directory: &StateDirectory) -> io::Result<Self> {
-        Self::scan_file(&state_directory.path().join(FILE_NAME), OpenOptions::new().read(true))
+        Self::load_files(state_directory.path(), OpenOptions::new().read(true))
     }
 
-    fn scan_file(path: &Path, options: &OpenOptions) -> io::Result<Self> {
-        let file = options.open(path)?;
-        let mut reader = BufReader::new(file.try_clone()?);
-        let mut log = Self { file, position: LogPosition::default(), size: 0, offsets: vec![0] };
-        while let Some((block, size)) = read_frame(&mut reader)?.filter(|(block, _)| block.previous == log.position) {
-            log.record_block(&block, size);
-        }
-        Ok(log)
+    fn load_files(directory: &Path, options: &OpenOptions) -> io::Result<Self> {
+        let saved_end = fs::read(directory.join(END_FILE_NAME)).ok().and_then(|bytes| decode_prefix(&bytes));
+        let saved_end = saved_end.filter(|end: &LogPosition| end.sequence > 0);
+        let blocks = BlockFile::open(&directory.join(FILE_NAME), options)?;
+        // Version 0.3.0 records no end.
+        let is_intact = blocks.position().sequence > 0 && !blocks.has_trailing_bytes()?;
+        let recorded_end = saved_end.unwrap_or(if is_intact { blocks.position() } else { UNKNOWN_END });
+        let (is_partial, is_end_saved) = (!blocks.includes_position(recorded_end)?, saved_end.is_some());
+        Ok(Self { directory: directory.into(), blocks, replacement: None, recorded_end, is_end_saved, is_partial })
     }
 
     pub fn position(&self) -> LogPosition {
-        self.position
+        self.blocks.position()
     }
 
-    /// Appends `blocks` durably if they continue the copy, and otherwise does nothing.
-    pub fn append_blocks(&mut self, blocks: &[Signed<LogBlock>]) -> io::Result<()> {
-        if blocks.first().is_none_or(|first| first.previous != self.position) {
-            return Ok(());
-        }
-        let frames: Vec<_> = blocks.iter().map(encode_frame).collect();
-        self.file.set_len(self.size)?;
-        self.file.seek(SeekFrom::Start(self.size))?;
-        self.file.write_all(&frames.concat())?;
-        self.file.sync_data()?;
-        blocks.iter().zip(frames).for_each(|(block, frame)| self.record_block(block, frame.len() as u64));
-        Ok(())
+    /// Returns whether the copy may lack entries that its holder has confirmed.
+    pub fn is_partial(&self) -> bool {
+        self.is_partial
+    }
+
+    pub fn get_replacement_position(&self) -> Option<LogPosition> {
+        self.replacement.as_ref().map(BlockFile::position)
     }
 
     /// Returns the blocks that follow the first `sequence`, up to [`LogBlock::TRANSFER_SIZE`].
     pub fn read_blocks(&self, sequence: u64) -> io::Result<Vec<Signed<LogBlock>>> {
-        let (mut blocks, mut size) = (Vec::new(), 0);
-        if sequence < self.position.sequence {
-            let (mut reader, _) = self.seek_block(sequence)?;
-            while size < LogBlock::TRANSFER_SIZE as u64 && sequence + (blocks.len() as u64) < self.position.sequence {
-                let (block, frame_size) = read_frame(&mut reader)?.ok_or(io::ErrorKind::InvalidData)?;
-                size += frame_size;
-                blocks.push(block);
-            }
+        self.blocks.read_blocks(sequence)
+    }
+
+    /// Saves `transfer` durably. It is of a log that has all the changes of this copy. One that does not continue the
+    /// copy goes into the replacement.
+    pub fn save_transfer(&mut self, transfer: &LogTransfer) -> io::Result<()> {
+        if transfer.previous != self.position() {
+            return self.extend_replacement(transfer).inspect_err(|_| self.discard_replacement());
         }
-        Ok(blocks)
+        self.discard_replacement();
+        self.create_end_file()?;
+        self.blocks.append_blocks(&transfer.blocks)?;
+        let last_entry = transfer.blocks.iter().rfind(|block| !block.is_continued);
+        match last_entry {
+            _ if self.is_partial && transfer.is_last => self.record_completion(),
+            Some(block) if !self.is_partial => self.advance_end(block.compute_position()),
+            _ => Ok(()),
+        }
     }
 
     /// Keeps the first `sequence` blocks.
     pub fn truncate(&mut self, sequence: u64) -> io::Result<()> {
-        if sequence < self.position.sequence {
-            let (mut reader, offset) = self.seek_block(sequence)?;
-            let (next_block, _) = read_frame(&mut reader)?.ok_or(io::ErrorKind::InvalidData)?;
-            self.file.set_len(offset)?;
-            (self.position, self.size) = (next_block.previous, offset);
-            self.offsets.truncate((sequence / INDEX_STRIDE) as usize + 1);
+        self.discard_replacement();
+        self.create_end_file()?;
+        self.is_partial |= sequence < self.recorded_end.sequence;
+        self.blocks.truncate(sequence)
+    }
+
+    fn extend_replacement(&mut self, transfer: &LogTransfer) -> io::Result<()> {
+        let path = self.directory.join(REPLACEMENT_FILE_NAME);
+        let mut replacement = match self.replacement.take_if(|it| it.position() == transfer.previous) {
+            Some(replacement) => replacement,
+            None if self.blocks.includes_position(transfer.previous)? => {
+                self.replacement = None;
+                self.blocks.copy_prefix(transfer.previous, &path)?
+            }
+            // Another replica's reply to the same poll has come first.
+            None => return Ok(()),
+        };
+        replacement.append_blocks(&transfer.blocks)?;
+        if !transfer.is_last {
+            self.replacement = Some(replacement);
+            return Ok(());
         }
+        fs::rename(path, self.directory.join(FILE_NAME))?;
+        (self.blocks, self.is_partial) = (replacement, true);
+        self.record_completion()
+    }
+
+    fn discard_replacement(&mut self) {
+        self.replacement = None;
+        let _ = fs::remove_file(self.directory.join(REPLACEMENT_FILE_NAME));
+    }
+
+    /// Runs before the first change, after which the blocks alone no longer show a loss.
+    fn create_end_file(&mut self) -> io::Result<()> {
+        if self.is_end_saved { Ok(()) } else { self.save_end(self.recorded_end) }
+    }
+
+    fn record_completion(&mut self) -> io::Result<()> {
+        self.save_end(self.position())?;
+        self.is_partial = false;
         Ok(())
     }
 
-    /// Returns a reader after the first `sequence` blocks, and its offset.
-    fn seek_block(&self, sequence: u64) -> io::Result<(BufReader<&File>, u64)> {
-        let (mut reader, mut offset) = (BufReader::new(&self.file), self.offsets[(sequence / INDEX_STRIDE) as usize]);
-        reader.seek(SeekFrom::Start(offset))?;
-        for _ in 0..sequence % INDEX_STRIDE {
-            offset += read_frame(&mut reader)?.ok_or(io::ErrorKind::InvalidData)?.1;
-        }
-        Ok((reader, offset))
+    /// It also syncs the directory.
+    fn save_end(&mut self, end: LogPosition) -> io::Result<()> {
+        write_private_file(&self.directory.join(END_FILE_NAME), &encode(&end))?;
+        (self.recorded_end, self.is_end_saved) = (end, true);
+        Ok(())
     }
 
-    fn record_block(&mut self, block: &Signed<LogBlock>, frame_size: u64) {
-        (self.position, self.size) = (block.compute_position(), self.size + frame_size);
-        self.offsets.extend(self.position.sequence.is_multiple_of(INDEX_STRIDE).then_some(self.size));
+    /// It needs no sync, since a power loss leaves an earlier end of the same log.
+    fn advance_end(&mut self, end: LogPosition) -> io::Result<()> {
+        (self.recorded_end, self.is_end_saved) = (end, false);
+        OpenOptions::new().write(true).open(self.directory.join(END_FILE_NAME))?.write_all(&encode(&end))?;
+        self.is_end_saved = true;
+        Ok(())
     }
 }
 
-fn encode_frame(block: &Signed<LogBlock>) -> Vec<u8> {
-    let bytes = encode(block);
-    [&(bytes.len() as u32).to_be_bytes()[..], &bytes].concat()
-}
-
-/// Returns the block and the size of its frame, or `None` at the end or at a damaged frame.
-fn read_frame(reader: &mut impl Read) -> io::Result<Option<(Signed<LogBlock>, u64)>> {
-    let mut read_bytes = |count: usize| {
-        let mut bytes = Vec::with_capacity(count);
-        reader.take(count as u64).read_to_end(&mut bytes).map(|_| bytes)
-    };
-    let length = read_bytes(4)?.try_into().ok().map(|bytes| u32::from_be_bytes(bytes) as usize);
-    let Some(length) = length.filter(|length| *length <= MAX_FRAME_SIZE) else { return Ok(None) };
-    let bytes = read_bytes(length)?;
-    Ok(decode(&bytes).filter(|_| bytes.len() == length).map(|block| (block, 4 + length as u64)))
+/// Makes durable a rename whose process was killed before it could.
+fn sync_directory(path: &Path) -> io::Result<()> {
+    if cfg!(unix) { fs::File::open(path)?.sync_all() } else { Ok(()) }
 }

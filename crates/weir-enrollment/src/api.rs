@@ -11,8 +11,8 @@ use aws_lc_rs::digest::{SHA256, digest};
 use data_encoding::{BASE64, BASE64URL_NOPAD};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use weir_directory::{
-    AdmissionError, GroupId, KeyChain, LogBlock, LogPosition, Name, NodeReport, PublicKeys, SessionSummary, Signature,
-    Signed, SignedCredential, UnixSeconds, Update, VerifyingKey,
+    AdmissionError, GroupId, KeyChain, LogBlock, LogPosition, LogTransfer, Name, NodeReport, PublicKeys,
+    SessionSummary, Signature, Signed, SignedCredential, UnixSeconds, Update, VerifyingKey,
 };
 
 use crate::PackedUpdate;
@@ -165,11 +165,41 @@ pub struct PollRequest {
     pub wait: Duration,
 }
 
+impl PollRequest {
+    /// Returns [`POLL_PATH`] with a query that holds [`HeldLog::details`].
+    pub fn format_target(&self) -> String {
+        match self.log.and_then(|log| log.details) {
+            Some(details) => format!("{POLL_PATH}?{}", BASE64URL_NOPAD.encode(&weir_directory::encode(&details))),
+            None => POLL_PATH.into(),
+        }
+    }
+
+    /// Adds what [`Self::format_target`] has put into `query`. Returns `None` if that is malformed.
+    pub fn with_query(mut self, query: Option<&str>) -> Option<Self> {
+        if let Some((log, query)) = self.log.as_mut().zip(query) {
+            log.details = Some(weir_directory::decode_prefix(&BASE64URL_NOPAD.decode(query.as_bytes()).ok()?)?);
+        }
+        Some(self)
+    }
+}
+
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
 pub struct HeldLog {
     pub position: LogPosition,
     /// False while the caller's disk takes no blocks.
     pub is_writable: bool,
+    /// It travels in the URL's query, because version 0.3.0 refuses a longer body. A relay of that version sends none,
+    /// and does not know [`PollReply::ReplaceLog`].
+    #[serde(skip)]
+    pub details: Option<CopyDetails>,
+}
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct CopyDetails {
+    /// The copy may lack entries that its holder has confirmed.
+    pub is_partial: bool,
+    /// The end of the unfinished copy that is to replace it.
+    pub replacement: Option<LogPosition>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -186,8 +216,11 @@ pub enum PollReply {
     DirectoryRequired,
     /// The controller lacks blocks of the caller's log, and asks for those that follow the first `sequence`.
     BlocksRequired { sequence: u64 },
-    /// The controller's log includes the changes of the caller's other blocks, so it keeps only the first `sequence`.
+    /// The caller keeps only the first `sequence` blocks. The others are damaged, or are part of an incomplete entry.
     TruncateLog { sequence: u64 },
+    /// Like `Changes`, for a caller whose log the controller has merged. `transfer` continues a prefix of that log, or
+    /// its replacement.
+    ReplaceLog { update: Option<Box<Update>>, transfer: LogTransfer },
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

@@ -17,7 +17,7 @@ pub mod web;
 pub use client::Client;
 pub use enroll::{enroll, replace_identity};
 pub use fetch::{Fetched, fetch_directory, fetch_endorsement};
-pub use log_copy::LogCopy;
+pub use log_copy::{LogCopy, create_transfer};
 pub use login::Login;
 pub use packed_update::PackedUpdate;
 pub use poll::poll_directory;

@@ -11,9 +11,9 @@ use tokio::{
     task::spawn_blocking,
     time::{Instant, timeout},
 };
-use weir_directory::{LogBlock, LogFile, LogPosition, Signed, StateDirectory};
+use weir_directory::{LogBlock, LogFile, LogPosition, LogTransfer, Signed, StateDirectory};
 
-use crate::api::HeldLog;
+use crate::api::{CopyDetails, HeldLog};
 
 /// How long a poll waits for a write in progress.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -25,8 +25,38 @@ pub struct LogCopy {
     state_directory: StateDirectory,
     /// Opened at the first use.
     file: Arc<Mutex<Option<LogFile>>>,
-    /// The result of the latest operation: the position once it is known, and the time of a failure.
-    status: Arc<std::sync::Mutex<(Option<LogPosition>, Option<Instant>)>>,
+    /// `None` before the first operation.
+    status: Arc<std::sync::Mutex<Option<Status>>>,
+}
+
+/// The result of the latest operation.
+#[derive(Clone, Copy)]
+struct Status {
+    position: LogPosition,
+    details: CopyDetails,
+    failed_at: Option<Instant>,
+}
+
+impl Status {
+    /// `file` is `None` if it cannot be opened.
+    fn new(file: Option<&LogFile>, has_failed: bool) -> Self {
+        let (is_partial, replacement) =
+            (file.is_none_or(LogFile::is_partial), file.and_then(LogFile::get_replacement_position));
+        Self {
+            position: file.map(LogFile::position).unwrap_or_default(),
+            details: CopyDetails { is_partial, replacement },
+            failed_at: has_failed.then(Instant::now),
+        }
+    }
+}
+
+/// Returns the transfer in a [`crate::api::PollReply::Changes`] to a poll with `held`, unless it changes nothing.
+pub fn create_transfer(held: HeldLog, has_update: bool, blocks: Vec<Signed<LogBlock>>) -> Option<LogTransfer> {
+    // A controller leaves a long transfer out of a reply with an update.
+    let is_last = !(has_update && blocks.is_empty())
+        && blocks.iter().map(|block| block.bytes().len()).sum::<usize>() < LogBlock::TRANSFER_SIZE;
+    let is_completed = is_last && held.is_writable && held.details.is_some_and(|it| it.is_partial);
+    (is_completed || !blocks.is_empty()).then_some(LogTransfer { previous: held.position, blocks, is_last })
 }
 
 impl LogCopy {
@@ -37,22 +67,23 @@ impl LogCopy {
     /// The first call waits until the file has been read, because a restored controller counts the result as a vote.
     pub async fn get_held_log(&self) -> HeldLog {
         let get_status = || *self.status.lock().unwrap_or_else(PoisonError::into_inner);
-        if get_status() == (None, None) {
+        if get_status().is_none() {
             let _ = self.run_operation(|_| Ok(())).await;
         }
         let is_idle = timeout(WRITE_TIMEOUT, self.file.lock()).await.is_ok();
-        let (position, failed_at) = get_status();
+        let Status { position, details, failed_at } = get_status().unwrap_or(Status::new(None, true));
         let is_writable = is_idle && failed_at.is_none_or(|time| time.elapsed() >= RETRY_DELAY);
-        HeldLog { position: position.unwrap_or_default(), is_writable }
+        HeldLog { position, is_writable, details: Some(details) }
     }
 
-    /// Returns before the write ends. It drops `blocks` if an earlier operation does not end in time.
-    pub async fn start_append(&self, blocks: Vec<Signed<LogBlock>>) {
-        if !blocks.is_empty()
-            && let Ok(file) = timeout(WRITE_TIMEOUT, self.file.clone().lock_owned()).await
-        {
+    /// Returns before the write ends. It drops `transfer` if an earlier operation does not end in time, or if the copy
+    /// no longer ends at `end`, which the controller has compared with its log.
+    pub async fn start_transfer(&self, end: LogPosition, transfer: LogTransfer) {
+        if let Ok(file) = timeout(WRITE_TIMEOUT, self.file.clone().lock_owned()).await {
             let copy = self.clone();
-            spawn_blocking(move || copy.use_file(file, |file| file.append_blocks(&blocks)));
+            let save_transfer =
+                move |file: &mut LogFile| if file.position() == end { file.save_transfer(&transfer) } else { Ok(()) };
+            spawn_blocking(move || copy.use_file(file, save_transfer));
         }
     }
 
@@ -60,8 +91,9 @@ impl LogCopy {
         self.run_operation(move |file| file.read_blocks(sequence)).await
     }
 
-    pub async fn truncate(&self, sequence: u64) -> io::Result<()> {
-        self.run_operation(move |file| file.truncate(sequence)).await
+    /// Does nothing unless the copy still ends at `end`.
+    pub async fn truncate(&self, end: LogPosition, sequence: u64) -> io::Result<()> {
+        self.run_operation(move |file| if file.position() == end { file.truncate(sequence) } else { Ok(()) }).await
     }
 
     /// Waits until no write is in progress.
@@ -91,7 +123,7 @@ impl LogCopy {
             }
             tracing::error!(event = "log_not_saved", %error);
         }
-        let status = (slot.as_ref().map(LogFile::position), result.is_err().then(Instant::now));
+        let status = Some(Status::new(slot.as_ref(), result.is_err()));
         *self.status.lock().unwrap_or_else(PoisonError::into_inner) = status;
         result
     }

@@ -13,8 +13,9 @@ use weir_transport::Dialer;
 
 use crate::{
     Client, Error, LogCopy,
-    api::{MAX_POLL_WAIT, POLL_PATH, PollReply, PollRequest, Upload},
+    api::{MAX_POLL_WAIT, PollReply, PollRequest, Upload},
     client::select_error,
+    create_transfer,
 };
 
 /// Allowed on top of the wait, for the transfer of a whole directory.
@@ -108,53 +109,62 @@ async fn poll_replica(
     let (deadline, mut upload) = (Instant::now() + wait.min(MAX_POLL_WAIT), None);
     let (record_progress, address) = (|| activity.progress.notify_one(), &client.addresses[0]);
     // While entries follow each other, as in a roll-out, one connection carries them until the deadline.
-    let mut connection = None;
+    let (mut connection, mut previous_position) = (None, None);
     loop {
         let held_log = if let Some(log) = log { Some(log.get_held_log().await) } else { None };
+        let position = held_log.map(|held| held.position);
+        // The poll of another replica may have changed the copy since its blocks were read.
+        let has_changed = std::mem::replace(&mut previous_position, position) != position;
+        upload.take_if(|upload| has_changed && matches!(upload, Upload::Blocks(_)));
         let wait = deadline.saturating_duration_since(Instant::now());
         let (request, timeout) = (PollRequest { held, log: held_log, upload, wait }, wait + TRANSFER_TIMEOUT);
-        let mut reply = None;
+        let (target, mut reply) = (request.format_target(), None);
         if let Some(connection) = &mut connection {
-            reply = client.send_request_on(connection, POLL_PATH, &request, timeout, &record_progress).await;
+            reply = client.send_request_on(connection, &target, &request, timeout, &record_progress).await;
         }
         connection.take_if(|_| reply.is_none());
         let reply = match reply {
             Some(reply) => reply,
-            None => client.send_observed_request(POLL_PATH, &request, timeout, &record_progress).await?.0,
+            None => client.send_observed_request(&target, &request, timeout, &record_progress).await?.0,
         };
         let create_error = |reason: String| Error::RequestFailed { address: address.clone(), reason };
         let describe_log_error = |error| create_error(format!("cannot access the copy of the log: {error}"));
-        upload = match (reply, current, log) {
-            (PollReply::Changes { update: None, blocks }, _, Some(log))
-                if !blocks.is_empty() && Instant::now() < deadline =>
-            {
-                log.start_append(blocks).await;
-                if connection.is_none() {
-                    let Some(opened) = client.open_connection().await else { return Ok(None) };
-                    connection = Some(opened);
-                }
-                None
-            }
+        let (update, transfer, next_upload) = match (reply, current, log.zip(held_log)) {
             (PollReply::Changes { update, blocks }, ..) => {
-                if let Some(log) = log {
-                    log.start_append(blocks).await;
-                }
-                return Ok(update.map(|update| *update));
+                let transfer = held_log.and_then(|held| create_transfer(held, update.is_some(), blocks));
+                (update, transfer, None)
             }
+            (PollReply::ReplaceLog { update, transfer }, ..) => (update, Some(transfer), None),
             (PollReply::DirectoryRequired, Some(directory), _)
                 if !matches!(request.upload, Some(Upload::Directory(_))) =>
             {
-                Some(Upload::Directory(Box::new(directory.create_update(0, Scope::Full))))
+                (None, None, Some(Upload::Directory(Box::new(directory.create_update(0, Scope::Full)))))
             }
-            (PollReply::BlocksRequired { sequence }, _, Some(log)) => {
-                Some(Upload::Blocks(log.read_blocks(sequence).await.map_err(describe_log_error)?))
+            (PollReply::BlocksRequired { sequence }, _, Some((log, _))) => {
+                (None, None, Some(Upload::Blocks(log.read_blocks(sequence).await.map_err(describe_log_error)?)))
             }
-            (PollReply::TruncateLog { sequence }, _, Some(log)) => {
-                log.truncate(sequence).await.map_err(describe_log_error)?;
-                None
+            (PollReply::TruncateLog { sequence }, _, Some((log, held))) => {
+                log.truncate(held.position, sequence).await.map_err(describe_log_error)?;
+                upload = None;
+                continue;
             }
             _ => return Err(create_error("it asked for an upload that it cannot need".into())),
         };
-        activity.is_uploading.fetch_or(upload.is_some(), Relaxed);
+        upload = next_upload;
+        if upload.is_some() {
+            activity.is_uploading.store(true, Relaxed);
+            continue;
+        }
+        let has_blocks = transfer.as_ref().is_some_and(|transfer| !transfer.blocks.is_empty());
+        if let Some(((log, position), transfer)) = log.zip(position).zip(transfer) {
+            log.start_transfer(position, transfer).await;
+        }
+        if update.is_some() || !has_blocks || Instant::now() >= deadline {
+            return Ok(update.map(|update| *update));
+        }
+        if connection.is_none() {
+            let Some(opened) = client.open_connection().await else { return Ok(None) };
+            connection = Some(opened);
+        }
     }
 }

@@ -236,6 +236,7 @@ async fn merge_revokes_the_second_use_of_a_token() {
         .await
         .unwrap();
     let mut majority = [network.add_node("relay-1").await, network.add_node("relay-2").await];
+    futures_util::future::join_all(majority.iter_mut().map(Node::synchronize_directory)).await;
     network.run_admin("backup @second.db").await.unwrap();
     let first_laptop = network.enroll(&token, "bo").await.unwrap();
     late_relay.synchronize_directory().await;
