@@ -8,7 +8,7 @@ use std::{
     sync::atomic::{AtomicBool, Ordering::Relaxed},
 };
 
-use sqlx::{Any, AnyPool, any::AnyPoolOptions, pool::PoolConnection};
+use sqlx::{Any, AnyConnection, AnyPool, any::AnyPoolOptions, pool::PoolConnection};
 use tokio::sync::{Mutex, OnceCell, Semaphore};
 use weir_directory::StateDirectory;
 
@@ -22,6 +22,7 @@ const SQLITE_FILE: &str = "access.db";
 /// The cache holds the index pages that a batch changes, and checkpoints are rare because each rewrites those pages.
 const SQLITE_SETTINGS: &str = "PRAGMA busy_timeout = 60000; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; \
     PRAGMA cache_size = -65536; PRAGMA wal_autocheckpoint = 32768";
+const SCHEMA: &str = include_str!("access/schema.sql");
 /// `CREATE TABLE IF NOT EXISTS` fails beside another that creates the table, so replicas take turns.
 const POSTGRESQL_SCHEMA: &str =
     concat!("SELECT pg_advisory_xact_lock(hashtext('weir access schema'));", include_str!("access/schema.sql"));
@@ -67,8 +68,7 @@ impl AccessStore {
         let mut connection = pool.acquire().await?;
         let _schema_lock = self.schema_lock.lock().await;
         if !self.has_tables.load(Relaxed) {
-            let schema = if self.sqlite_path.is_some() { include_str!("access/schema.sql") } else { POSTGRESQL_SCHEMA };
-            sqlx::raw_sql(schema).execute(&mut *connection).await?;
+            create_tables(&mut connection, self.sqlite_path.is_some()).await?;
             self.has_tables.store(true, Relaxed);
         }
         Ok(connection)
@@ -83,6 +83,20 @@ impl AccessStore {
             pool.close().await;
         }
     }
+}
+
+/// Creates the tables and indexes that are missing.
+pub(crate) async fn create_tables(connection: &mut AnyConnection, is_sqlite: bool) -> Result<(), Error> {
+    // `CREATE INDEX IF NOT EXISTS` waits for every writer of the table, even if the index exists.
+    if !is_sqlite {
+        let names = SCHEMA.split("IF NOT EXISTS ").skip(1).filter_map(|rest| rest.split(' ').next());
+        let query =
+            sqlx::query("SELECT 1 FROM unnest(string_to_array($1, ' ')) AS name WHERE to_regclass(name) IS NULL");
+        if query.bind(names.collect::<Vec<_>>().join(" ")).fetch_optional(&mut *connection).await?.is_none() {
+            return Ok(());
+        }
+    }
+    Ok(sqlx::raw_sql(if is_sqlite { SCHEMA } else { POSTGRESQL_SCHEMA }).execute(connection).await.map(drop)?)
 }
 
 fn open_sqlite_pool(path: &std::path::Path) -> Result<AnyPool, Error> {

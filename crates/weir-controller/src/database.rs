@@ -1,6 +1,6 @@
 //! Connections to SQLite or PostgreSQL, and the bulk statements that both accept.
 
-use std::{fs::OpenOptions, path::Path, sync::Arc, time::Duration};
+use std::{convert::Infallible, fs::OpenOptions, path::Path, sync::Arc, time::Duration};
 
 use serde::de::DeserializeOwned;
 use sqlx::{
@@ -25,19 +25,24 @@ pub(crate) const SQLITE_FILE: &str = "controller.db";
 const POSTGRESQL_MARKER_FILE: &str = "uses-postgresql";
 const SQLITE_SETTINGS: &str = "PRAGMA busy_timeout = 60000; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL";
 /// Commits are flushed whatever the server's default is, and a stronger default, such as waiting for a standby, is kept.
+/// A statement that waits for a lock keeps its connection after its caller has gone, so the wait must end.
 const POSTGRESQL_SETTINGS: &str = "SET application_name = 'weir-controller'; \
     SET default_transaction_isolation = 'read committed'; \
+    SET lock_timeout = '3s'; SET idle_in_transaction_session_timeout = '10s'; \
     SELECT set_config('synchronous_commit', 'on', false) WHERE current_setting('synchronous_commit') = 'off'";
-/// Only a migration holds a lock while it waits for its client, which may be frozen or cut off.
-const TERMINATE_STALLED_MIGRATION: &str = "SELECT pid FROM pg_stat_activity \
+/// Ends each replica's session that blocks another while it waits for its client, which may be frozen or cut off. The
+/// server's own timeout misses one that is in the middle of a statement, or between the transactions of a migration.
+const TERMINATE_STALLED_SESSIONS: &str = "SELECT pid FROM pg_stat_activity \
     WHERE CASE WHEN datname = current_database() AND application_name = 'weir-controller' \
     AND wait_event_type = 'Client' AND state_change < clock_timestamp() - interval '10 seconds' \
-    AND pid IN (SELECT pid FROM pg_locks WHERE locktype = 'advisory') THEN pg_terminate_backend(pid) END";
+    AND pid IN (SELECT unnest(pg_blocking_pids(pid)) FROM pg_stat_activity WHERE wait_event_type = 'Lock') \
+    THEN pg_terminate_backend(pid) END";
 /// Sessions are rewritten every few seconds, which would fill the write-ahead log and its archive.
 const STOP_LOGGING_SESSIONS: &str = "DO $$ BEGIN \
     IF (SELECT relpersistence FROM pg_class WHERE oid = 'session_reports'::regclass) = 'p' \
     THEN ALTER TABLE session_reports SET UNLOGGED; END IF; END $$";
-const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// Shorter than `lock_timeout`, so that a check falls within each wait.
+const STALL_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// Rows per statement.
 const BATCH_SIZE: usize = 512;
 
@@ -111,30 +116,48 @@ impl Database {
         }
     }
 
-    async fn migrate_schema(&self, config: &ControllerConfig) -> Result<(), Error> {
-        let terminate_stalled_migrations = async {
-            loop {
-                tokio::time::sleep(STALL_CHECK_INTERVAL).await;
-                if let Ok(Some(_)) = sqlx::query(TERMINATE_STALLED_MIGRATION).fetch_optional(&self.pool).await {
-                    tracing::warn!(event = "stalled_write_terminated");
-                }
-            }
-        };
-        let migrator = sqlx::migrate!();
-        tokio::select! {
-            result = migrator.run(&self.pool) => result.map_err(sqlx::Error::from)?,
-            never = terminate_stalled_migrations, if !self.is_sqlite => never,
+    /// Frees the locks of frozen replicas. It never returns.
+    pub async fn terminate_stalled_sessions(&self) -> Infallible {
+        if self.is_sqlite {
+            return std::future::pending().await;
         }
+        loop {
+            tokio::time::sleep(STALL_CHECK_INTERVAL).await;
+            if sqlx::query(TERMINATE_STALLED_SESSIONS).fetch_all(&self.pool).await.is_ok_and(|rows| !rows.is_empty()) {
+                tracing::warn!(event = "stalled_write_terminated");
+            }
+        }
+    }
+
+    async fn migrate_schema(&self, config: &ControllerConfig) -> Result<(), Error> {
+        let mut connection = self.pool.acquire().await?;
+        if !self.is_sqlite {
+            // A start waits for another replica's migration, or for a dump, for as long as that takes.
+            connection.close_on_drop();
+            sqlx::raw_sql("SET lock_timeout = 0").execute(&mut *connection).await?;
+        }
+        tokio::select! {
+            result = Self::run_migrations(&mut connection, config, self.is_sqlite) => result,
+            never = self.terminate_stalled_sessions() => match never {},
+        }
+    }
+
+    async fn run_migrations(
+        connection: &mut AnyConnection,
+        config: &ControllerConfig,
+        is_sqlite: bool,
+    ) -> Result<(), Error> {
+        sqlx::migrate!().run_direct(None, &mut *connection, false).await.map_err(sqlx::Error::from)?;
         // A new database cannot know since when an undated admin certificate has been unused, so it accepts none.
         let query = sqlx::query(
             "UPDATE network SET upgraded_at = $1 \
              WHERE upgraded_at = 0 AND directory_version > 0 AND upgrade_admin_lifetime = 0",
         );
-        query.bind(weir_enrollment::get_unix_seconds() as i64).execute(&self.pool).await?;
+        query.bind(weir_enrollment::get_unix_seconds() as i64).execute(&mut *connection).await?;
         let query = sqlx::query("UPDATE network SET upgrade_admin_lifetime = $1 WHERE upgrade_admin_lifetime = 0");
-        query.bind(config.admin_credential_lifetime.as_secs() as i64).execute(&self.pool).await?;
-        if !self.is_sqlite {
-            sqlx::raw_sql(STOP_LOGGING_SESSIONS).execute(&self.pool).await?;
+        query.bind(config.admin_credential_lifetime.as_secs() as i64).execute(&mut *connection).await?;
+        if !is_sqlite {
+            sqlx::raw_sql(STOP_LOGGING_SESSIONS).execute(connection).await?;
         }
         Ok(())
     }

@@ -1,8 +1,13 @@
 //! The access record and `weir admin show`, from the batches of a scripted connector.
 
-use std::{num::NonZeroU64, time::Duration};
+use std::{net::SocketAddr, num::NonZeroU64, time::Duration};
 
 use serde_json::{Value, json};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::{TcpListener, TcpStream},
+    sync::watch,
+};
 use weir_directory::{
     AdmissionError,
     access::{AccessBatch, AccessEntry, AccessEvent, Accessor, StreamAccess, StreamEnd},
@@ -155,6 +160,77 @@ async fn first_uses_of_postgresql_create_the_tables_once() {
     let (upload, first, second) =
         tokio::join!(process.send_batch(&batch), network.run_admin("access"), network.run_admin("access"));
     assert!(upload.is_ok() && first.is_ok() && second.is_ok(), "{upload:?} {first:?} {second:?}");
+}
+
+/// Forwards connections to `server` until one sends `marker`, and then stops after `fraction` of that write.
+async fn run_freezing_proxy(listener: TcpListener, server: SocketAddr, marker: &'static str, fraction: f64) {
+    let is_frozen = watch::Sender::new(false);
+    while let Ok((near, _)) = listener.accept().await {
+        let is_frozen = is_frozen.clone();
+        tokio::spawn(async move {
+            let (mut near_reader, mut near_writer) = near.into_split();
+            let (mut far_reader, mut far_writer) = TcpStream::connect(server).await.unwrap().into_split();
+            let forward_requests = async {
+                let mut buffer = vec![0; 1 << 16];
+                while let Ok(length @ 1..) = near_reader.read(&mut buffer).await {
+                    let has_marker = buffer[..length].windows(marker.len()).any(|it| it == marker.as_bytes());
+                    let length = if has_marker { (length as f64 * fraction) as usize } else { length };
+                    _ = far_writer.write_all(&buffer[..length]).await;
+                    is_frozen.send_if_modified(|it| has_marker && !std::mem::replace(it, true));
+                    if has_marker {
+                        std::future::pending::<()>().await;
+                    }
+                }
+            };
+            let mut receiver = is_frozen.subscribe();
+            tokio::select! {
+                biased;
+                _ = async { receiver.wait_for(|it| *it).await.is_ok() } => std::future::pending().await,
+                () = forward_requests => {}
+                _ = tokio::io::copy(&mut far_reader, &mut near_writer) => {}
+            }
+        });
+    }
+}
+
+async fn check_frozen_batch(marker: &'static str, fraction: f64) {
+    let (address, proxy_address) = (reserve_address(), reserve_address());
+    let database = PostgreSql::start(address);
+    let mut network = Network::start_with(2, |config| config.database = Some(database.get_url())).await;
+    let mut process = Process::start(&network).await;
+    tokio::spawn(run_freezing_proxy(TcpListener::bind(proxy_address).await.unwrap(), address, marker, fraction));
+    network.stop_replica(0).await;
+    network.config.database = Some(format!("postgres://weir@{proxy_address}/postgres"));
+    network.start_replica(0).await;
+    let batch = process.create_batch(0, vec![process.create_stream(1, "frozen-user", "ssh", true)]);
+    process.node.identity.controllers = vec![network.addresses[0].to_string()];
+    let count_writers =
+        || database.execute_sql("SELECT COUNT(*) FROM pg_locks WHERE relation = to_regclass('access_sources')");
+    tokio::select! {
+        result = process.send_batch(&batch) => panic!("{result:?}"),
+        () = wait_until("the replica holds a lock", async || count_writers() != "0") => {}
+    }
+    process.node.identity.controllers = vec![network.addresses[1].to_string()];
+    let mut context = network.create_admin_context();
+    context.admin.controllers = process.node.identity.controllers.clone();
+    wait_until("the other replica stores the batch", async || {
+        for command in ["revoke --force ada", "access"] {
+            network.run_admin_as(&context, command).await.unwrap();
+        }
+        process.send_batch(&batch).await.is_ok()
+    })
+    .await;
+    assert!(network.run_admin_as(&context, "access").await.unwrap().contains("frozen-user"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn replica_that_freezes_between_the_statements_of_a_batch_blocks_no_other() {
+    check_frozen_batch("frozen-user", 1.0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn replica_that_freezes_within_a_statement_of_a_batch_blocks_no_other() {
+    check_frozen_batch("frozen-user", 0.99).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
