@@ -163,6 +163,8 @@ pub struct Client {
     directory: watch::Receiver<Option<Arc<Directory>>>,
     groups: watch::Receiver<Vec<GroupId>>,
     dialer: Dialer,
+    /// For the datagrams of a flow that has no stream yet.
+    pub(crate) flow_budget: weir_proto::budget::Budget,
 }
 
 impl Client {
@@ -243,8 +245,9 @@ impl Client {
         worker.start_measurement();
         let (directory, dialer) = (worker.endpoint.state.directory.subscribe(), worker.endpoint.dialer.clone());
         let (groups, (handle, commands)) = (worker.groups.subscribe(), create_channel());
+        let flow_budget = worker.endpoint.context.receive_buffer_budget.clone();
         tokio::spawn(run_worker(worker, commands));
-        Self { handle, runtime: tokio::runtime::Handle::current(), directory, groups, dialer }
+        Self { handle, runtime: tokio::runtime::Handle::current(), directory, groups, dialer, flow_budget }
     }
 
     pub fn get_groups(&self) -> Vec<GroupId> {
@@ -367,6 +370,18 @@ impl Client {
         request: AttachRequest,
         destination: Option<Destination>,
     ) -> Result<Attached, AttachError> {
+        self.attach_spliced_socket(request, destination, None).await
+    }
+
+    /// Like [`Self::attach_destination`]. With `application_address`, the application's socket has that address and the
+    /// same peer as `request.socket`.
+    #[doc(hidden)]
+    pub async fn attach_spliced_socket(
+        &self,
+        request: AttachRequest,
+        destination: Option<Destination>,
+        application_address: Option<std::net::SocketAddr>,
+    ) -> Result<Attached, AttachError> {
         let AttachRequest { service, isolation_key, socket, initial_data, success_reply, input_filter } = request;
         let ((reports, receiver), (open_result, opened)) = (watch::channel(None), oneshot::channel());
         let ((offset_sender, confirmed_offset), (reset_sender, peer_reset)) = (watch::channel(0), oneshot::channel());
@@ -377,6 +392,7 @@ impl Client {
             reports: Some(reports),
             confirmed_offset: Some(offset_sender),
             peer_reset: Some(reset_sender),
+            application_address,
             ..Owner::default()
         };
         let socket = self.adopt_socket(socket).map_err(|_| AttachError {

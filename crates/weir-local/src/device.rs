@@ -44,15 +44,19 @@ impl DeviceGateway {
         self.users.allows_socket(local, remote)
     }
 
-    /// Returns once the service has accepted. A stream that starts with a foreign page's request is reset.
+    /// Returns once the service has accepted. `socket` mirrors the application's, which has `application_address`.
+    /// A stream that starts with a foreign page's request is reset.
     pub async fn attach_socket(
         &self,
         service: Name,
         destination: Destination,
         socket: TcpStream,
+        application_address: SocketAddr,
     ) -> Result<Attached, AttachError> {
         let target = Target::new(service, destination, b"");
         let tunnel = Tunnel { target, socket, initial_data: Vec::new(), success_reply: Vec::new() };
-        self.gateway.attach_with_names(tunnel, Some(ProxiedNames::for_device(self.client()))).await
+        self.gateway
+            .attach_with_names(tunnel, Some(ProxiedNames::for_device(self.client())), Some(application_address))
+            .await
     }
 }

@@ -1,16 +1,8 @@
 //! The UDP flows of one local interface, each from one application's socket to one destination.
 
-use std::{
-    collections::HashMap,
-    hash::Hash,
-    net::SocketAddr,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
-    time::Duration,
-};
+use std::{collections::HashMap, hash::Hash, net::SocketAddr, sync::Arc, time::Duration};
 
+use parking_lot::Mutex;
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval};
 use weir_directory::{Destination, Protocol};
 use weir_endpoint::{Client, Flow, FlowEvent};
@@ -39,9 +31,9 @@ struct Entry {
     /// `None` after a refusal.
     flow: Option<Flow>,
     created_at: Instant,
-    used_at: Instant,
+    /// The time of the last datagram in either direction.
+    used_at: Arc<Mutex<Instant>>,
     sender_inferred_at: Instant,
-    has_received: Arc<AtomicBool>,
 }
 
 /// `K` tells apart the flows that have the same [`FlowKey`].
@@ -77,7 +69,7 @@ impl<K: Clone + Eq + Hash> FlowTable<K> {
             if sender.is_some_and(|sender| sender != Owner::Trusted) {
                 return false;
             }
-            entry.used_at = now;
+            *entry.used_at.lock() = now;
             let mut find_sender = || match now - entry.sender_inferred_at < OWNER_CHECK_INTERVAL {
                 true => self.users.find_receiver(local, remote),
                 false => {
@@ -89,15 +81,15 @@ impl<K: Clone + Eq + Hash> FlowTable<K> {
             return entry.flow.as_ref().inspect(|flow| flow.send_datagram(data)).is_some();
         }
         if self.entries.len() >= MAX_FLOW_COUNT {
-            let get_rank = |entry: &Entry| (entry.flow.is_some(), entry.has_received.load(Relaxed), entry.used_at);
+            let get_rank = |entry: &Entry| (entry.flow.is_some(), *entry.used_at.lock());
             let oldest = self.entries.iter().min_by_key(|(_, entry)| get_rank(entry)).map(|(key, _)| key.clone());
             oldest.iter().for_each(|key| drop(self.entries.remove(key)));
         }
-        let has_received = Arc::<AtomicBool>::default();
+        let used_at = Arc::new(Mutex::new(now));
         let sender = sender.unwrap_or_else(|| self.users.infer_sender(local, remote));
         let route = check_owner(sender, Some(local)).then(create_route).flatten();
         let flow = route.map(|(destination, mut handle_event)| {
-            let (users, has_received, mut checked_at) = (self.users.clone(), has_received.clone(), None::<Instant>);
+            let (users, used_at, mut checked_at) = (self.users.clone(), used_at.clone(), None::<Instant>);
             let mut destination = destination.with_protocol(Protocol::Udp);
             destination.source_port = Some(local.port());
             self.client.open_flow(destination, self.isolation_key, move |event| {
@@ -107,12 +99,12 @@ impl<K: Clone + Eq + Hash> FlowTable<K> {
                     }
                     checked_at = Some(Instant::now());
                 }
-                has_received.store(true, Relaxed);
+                *used_at.lock() = Instant::now();
                 handle_event(event);
             })
         });
         let is_sent = flow.as_ref().inspect(|flow| flow.send_datagram(data)).is_some();
-        self.entries.insert(key, Entry { flow, created_at: now, used_at: now, sender_inferred_at: now, has_received });
+        self.entries.insert(key, Entry { flow, created_at: now, used_at, sender_inferred_at: now });
         is_sent
     }
 
@@ -121,11 +113,8 @@ impl<K: Clone + Eq + Hash> FlowTable<K> {
         while !self.entries.is_empty() {
             let now = self.sweep_timer.tick().await;
             self.entries.retain(|(FlowKey { local, remote }, _), entry| {
-                if entry.has_received.swap(false, Relaxed) {
-                    entry.used_at = now;
-                }
                 entry.flow.as_ref().is_some_and(|flow| !flow.has_ended())
-                    && now.saturating_duration_since(entry.used_at) < IDLE_TIMEOUT
+                    && now.saturating_duration_since(*entry.used_at.lock()) < IDLE_TIMEOUT
                     && self.users.find_receiver(*local, *remote) == Owner::Trusted
             });
         }

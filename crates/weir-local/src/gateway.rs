@@ -59,7 +59,7 @@ impl Gateway {
     /// Returns once the service has accepted. A stream that starts with a foreign page's request is reset.
     pub async fn attach_socket(&self, tunnel: Tunnel) -> Result<Attached, AttachError> {
         let proxied_names = (!tunnel.success_reply.is_empty()).then(|| ProxiedNames::new(&self.client));
-        self.attach_with_names(tunnel, proxied_names).await
+        self.attach_with_names(tunnel, proxied_names, None).await
     }
 
     /// Like [`Self::attach_socket`]. A browser has loaded the pages of `proxied_names` through this client.
@@ -67,6 +67,7 @@ impl Gateway {
         &self,
         tunnel: Tunnel,
         proxied_names: Option<ProxiedNames>,
+        application_address: Option<std::net::SocketAddr>,
     ) -> Result<Attached, AttachError> {
         let Tunnel { target: Target { service, destination, isolation_key }, socket, initial_data, success_reply } =
             tunnel;
@@ -79,7 +80,7 @@ impl Gateway {
             Some(if result.is_ok() { Verdict::Allow } else { Verdict::Reset })
         }));
         let request = AttachRequest { service, isolation_key, socket, initial_data, success_reply, input_filter };
-        self.client.attach_destination(request, Some(destination)).await
+        self.client.attach_spliced_socket(request, Some(destination), application_address).await
     }
 
     /// Attaches the socket, or sends it the reply for the reason of a refusal. A stream that was cut after its data had

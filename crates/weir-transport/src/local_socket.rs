@@ -182,17 +182,17 @@ pub fn check_connection(socket: &TcpStream) -> io::Result<bool> {
 
 /// Returns how many bytes the program at the other end of `socket` has read. Only Linux tells, and only on the same host.
 pub fn find_peer_read_offset(socket: SockRef<'_>) -> Option<u64> {
+    let (own, peer) = (socket.local_addr().ok()?.as_socket()?, socket.peer_addr().ok()?.as_socket()?);
+    (peer.ip() == own.ip() || peer.ip().to_canonical().is_loopback()).then(|| find_read_offset(peer, own)).flatten()
+}
+
+/// Like [`find_peer_read_offset`], for this host's socket from `local` to `remote`.
+pub fn find_read_offset(local: std::net::SocketAddr, remote: std::net::SocketAddr) -> Option<u64> {
     #[cfg(target_os = "linux")]
-    {
-        let (own, peer) = (socket.local_addr().ok()?.as_socket()?, socket.peer_addr().ok()?.as_socket()?);
-        if peer.ip() != own.ip() && !peer.ip().to_canonical().is_loopback() {
-            return None;
-        }
-        crate::socket_table::SocketTable::open().ok()?.find_socket(peer, own).ok()??.read_offset
-    }
+    return crate::socket_table::SocketTable::open().ok()?.find_socket(local, remote).ok()??.read_offset;
     #[cfg(not(target_os = "linux"))]
     {
-        let _ = socket;
+        let _ = (local, remote);
         None
     }
 }

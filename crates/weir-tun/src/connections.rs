@@ -2,7 +2,7 @@
 
 use std::{io, net::SocketAddr, os::fd::AsRawFd, sync::Arc, time::Duration};
 
-use socket2::{Domain, Socket, Type};
+use socket2::{Domain, Socket, TcpKeepalive, Type};
 use tokio::{net::TcpStream, time::timeout};
 use weir_transport::{local_socket, platform};
 
@@ -10,6 +10,8 @@ use crate::{session::DeviceContext, splicer::Attempt};
 
 /// The splicer answers a mirror's SYN at once, unless a firewall or a full queue drops it.
 const MIRROR_TIMEOUT: Duration = Duration::from_secs(10);
+/// Connection tracking forgets a half-closed connection after 60 s, and a firewall then drops the service's reply.
+const PROBE_INTERVAL: Duration = Duration::from_secs(20);
 
 pub async fn serve_attempt(session: Arc<DeviceContext>, attempt: Attempt) {
     match open_stream(&session, attempt).await {
@@ -37,7 +39,11 @@ async fn open_stream(session: &DeviceContext, attempt: Attempt) -> io::Result<we
     };
     timeout(MIRROR_TIMEOUT, socket.writable()).await??;
     socket.take_error()?.map_or(Ok(()), Err)?;
-    session.gateway.attach_socket(service, destination, socket).await.map_err(|error| io::Error::other(error.reason))
+    session
+        .gateway
+        .attach_socket(service, destination, socket, attempt.key.local)
+        .await
+        .map_err(|error| io::Error::other(error.reason))
 }
 
 /// No `connect` of the computer chooses a port that a socket has bound, so only a port that `connect` cannot give is bound.
@@ -56,6 +62,7 @@ fn start_connect(remote: SocketAddr, bind: impl FnOnce(&Socket) -> io::Result<()
     local_socket::configure_socket((&socket).into())?;
     // Only a probe tells an application's close from a half-close.
     local_socket::enable_keepalive((&socket).into())?;
+    socket.set_tcp_keepalive(&TcpKeepalive::new().with_interval(PROBE_INTERVAL))?;
     let _ = platform::disable_kernel_pacing((&socket).into());
     // Applications use one port for connections to different destinations.
     socket.set_reuse_address(true)?;

@@ -74,9 +74,12 @@ impl Tun {
 }
 
 async fn follow_helper(gateway: DeviceGateway, state_directory: StateDirectory, metrics: Metrics) {
+    let mut address_book = None;
     loop {
         let result = match protocol::connect_to_helper().await {
-            Ok(socket) => run_session(socket, &gateway, &state_directory, &metrics).await.map(|()| TunStatus::Waiting),
+            Ok(socket) => run_session(socket, &gateway, &state_directory, &metrics, &mut address_book)
+                .await
+                .map(|()| TunStatus::Waiting),
             Err(error) if error.kind() == io::ErrorKind::ConnectionRefused => Ok(TunStatus::NoHelper),
             Err(error) => Err(error),
         };
@@ -104,7 +107,7 @@ pub(crate) struct DeviceContext {
     pub pool: Pool,
     pub device: Device,
     pub splicer: Mutex<DeviceSplicer>,
-    pub address_book: Mutex<AddressBook>,
+    pub address_book: Arc<AddressBook>,
     pub network: watch::Sender<NetworkState>,
     /// Their names are never captured.
     pub infrastructure_hosts: Mutex<BTreeSet<String>>,
@@ -138,11 +141,13 @@ impl Drop for FlowRegistration {
     }
 }
 
+/// `address_book` outlives the session, because an allocation can still be writing its file.
 async fn run_session(
     mut socket: UnixStream,
     gateway: &DeviceGateway,
     state_directory: &StateDirectory,
     metrics: &Metrics,
+    address_book: &mut Option<Arc<AddressBook>>,
 ) -> io::Result<()> {
     if timeout(RETRY_INTERVAL, socket.readable()).await.is_err() {
         report_status(gateway, TunStatus::Waiting);
@@ -156,13 +161,17 @@ async fn run_session(
     }
     let (device, router) = (Device::new(device)?, Arc::<Router>::default());
     router.resolvers.write().clone_from(&state.resolvers);
+    let book = match address_book.take().filter(|book| book.pool == state.pool) {
+        Some(book) => book,
+        None => AddressBook::load(state.pool, state_directory.path().join(ADDRESS_FILE))?.into(),
+    };
     let session = Arc::new(DeviceContext {
         gateway: gateway.clone(),
         metrics: metrics.clone(),
         pool: state.pool,
         splicer: Mutex::new(device.create_splicer(state.pool)),
         device,
-        address_book: Mutex::new(AddressBook::load(state.pool, state_directory.path().join(ADDRESS_FILE))?),
+        address_book: address_book.insert(book).clone(),
         network: watch::Sender::new(state),
         infrastructure_hosts: Mutex::default(),
         router,
@@ -200,6 +209,9 @@ async fn run_session(
         error = session.serve_packets(&mut tasks) => Err(error),
     };
     dns_servers.shutdown().await;
+    // An attempt that attached after the resets would get none.
+    tasks.shutdown().await;
+    session.splicer.lock().refuse_all_attempts();
     // Without the device, neither socket of a connection would learn that it has ended.
     let pool = session.pool;
     gateway
@@ -286,7 +298,7 @@ impl DeviceContext {
         let port = Some(remote.port()).filter(|&port| port != 0)?;
         match remote.ip() {
             IpAddr::V4(address) if self.pool.subnet().contains(&address) => {
-                Destination::new(self.address_book.lock().get_name(address)?, Some(port)).ok()
+                Destination::new(&self.address_book.get_name(address)?, Some(port)).ok()
             }
             address => Some(Destination::from_address(address, Some(port))),
         }

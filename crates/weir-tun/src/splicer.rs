@@ -5,7 +5,10 @@
 //! of one socket becomes a segment to the other by its addresses alone, so an open connection has no state here. Both
 //! sockets connect outward, so a firewall that drops inbound connections does not interfere, and there is no listener.
 
-use std::{collections::HashMap, net::SocketAddr};
+use std::{
+    collections::{HashMap, hash_map::Entry},
+    net::SocketAddr,
+};
 
 use etherparse::TcpHeader;
 use weir_local::FlowKey;
@@ -42,9 +45,11 @@ pub enum Event<'a> {
     Dropped(&'static str),
 }
 
-/// An application's SYN that has no answer yet.
+/// An application's SYN whose answer it has not acknowledged yet.
 struct Handshake {
     syn: TcpHeader,
+    /// The SYN-ACK has been sent, and is repeated for each repeated SYN.
+    is_accepted: bool,
     is_mirror_connecting: bool,
     mirror_syn: Option<TcpHeader>,
     /// The mirror's reset, which means a refusal or follows the acceptance.
@@ -91,7 +96,15 @@ impl<F: FnMut(&[u8])> Splicer<F> {
             };
         }
         packet.reflect_segment(bytes, peer);
-        match self.handshakes.get_mut(&key) {
+        let handshake = match self.handshakes.entry(key) {
+            Entry::Occupied(entry) if entry.get().is_accepted && (is_application || header.rst) => {
+                entry.remove();
+                None
+            }
+            Entry::Occupied(entry) => Some(entry.into_mut()).filter(|handshake| !handshake.is_accepted),
+            Entry::Vacant(_) => None,
+        };
+        match handshake {
             None if is_application && header.fin => {
                 (self.send_packet)(bytes);
                 let sequence_number = header.sequence_number.wrapping_add(packet.data_size as u32 + 1);
@@ -114,19 +127,25 @@ impl<F: FnMut(&[u8])> Splicer<F> {
     }
 
     fn handle_application_syn(&mut self, key: FlowKey, mirror: SocketAddr, syn: &TcpHeader) -> Option<Event<'static>> {
-        if self.handshakes.contains_key(&key) {
-            return None;
-        } else if self.handshakes.len() >= MAX_HANDSHAKE_COUNT {
-            return Some(Event::Dropped("handshake_limit"));
+        match self.handshakes.get(&key) {
+            Some(handshake) if !handshake.is_accepted => return None,
+            Some(handshake) if handshake.syn.sequence_number == syn.sequence_number => {
+                self.send_syn_ack(key);
+                return None;
+            }
+            None if self.handshakes.len() >= MAX_HANDSHAKE_COUNT => return Some(Event::Dropped("handshake_limit")),
+            _ => {}
         }
+        let (is_accepted, is_mirror_connecting, mirror_syn, reset) = Default::default();
         self.handshakes
-            .insert(key, Handshake { syn: syn.clone(), is_mirror_connecting: false, mirror_syn: None, reset: None });
+            .insert(key, Handshake { syn: syn.clone(), is_accepted, is_mirror_connecting, mirror_syn, reset });
         Some(Event::Connect(Attempt { key, mirror, sequence_number: syn.sequence_number }))
     }
 
     /// Only a SYN that the client has announced is answered, because any user can bind the mirror's address.
     fn handle_mirror_syn(&mut self, key: FlowKey, mirror: SocketAddr, syn: &TcpHeader) -> Option<Event<'static>> {
-        let Some(handshake) = self.handshakes.get_mut(&key).filter(|it| it.is_mirror_connecting) else {
+        let Some(handshake) = self.handshakes.get_mut(&key).filter(|it| it.is_mirror_connecting && !it.is_accepted)
+        else {
             return Some(Event::Dropped("unexpected_segment"));
         };
         (self.send_packet)(&build_segment(key.remote, mirror, create_syn_ack(syn, &handshake.syn)));
@@ -135,15 +154,23 @@ impl<F: FnMut(&[u8])> Splicer<F> {
     }
 
     fn send_syn_ack(&mut self, key: FlowKey) {
-        let Some(Handshake { syn, mirror_syn: Some(mirror_syn), reset, .. }) = self.handshakes.remove(&key) else {
+        let Some(Handshake { syn, is_accepted, mirror_syn: Some(mirror_syn), reset, .. }) =
+            self.handshakes.get_mut(&key)
+        else {
             return;
         };
-        (self.send_packet)(&build_segment(key.remote, key.local, create_syn_ack(&syn, &mirror_syn)));
-        reset.iter().for_each(|reset| (self.send_packet)(reset));
+        *is_accepted = true;
+        (self.send_packet)(&build_segment(key.remote, key.local, create_syn_ack(syn, mirror_syn)));
+        if let Some(reset) = reset {
+            (self.send_packet)(reset);
+            self.handshakes.remove(&key);
+        }
     }
 
+    /// Returns the handshake of `attempt` unless that has been accepted.
     fn find_handshake(&mut self, attempt: Attempt) -> Option<&mut Handshake> {
-        self.handshakes.get_mut(&attempt.key).filter(|it| it.syn.sequence_number == attempt.sequence_number)
+        let handshake = self.handshakes.get_mut(&attempt.key);
+        handshake.filter(|it| it.syn.sequence_number == attempt.sequence_number && !it.is_accepted)
     }
 
     /// The client's socket has called `connect`, so no other socket has the mirror's addresses.
@@ -163,6 +190,13 @@ impl<F: FnMut(&[u8])> Splicer<F> {
         if let Some(reset) = self.find_handshake(attempt).map(|handshake| create_reset(&handshake.syn)) {
             (self.send_packet)(&build_segment(attempt.key.remote, attempt.key.local, reset));
             self.forget_attempt(attempt);
+        }
+    }
+
+    /// Makes every pending `connect` fail.
+    pub fn refuse_all_attempts(&mut self) {
+        for (key, handshake) in self.handshakes.extract_if(|_, handshake| !handshake.is_accepted) {
+            (self.send_packet)(&build_segment(key.remote, key.local, create_reset(&handshake.syn)));
         }
     }
 

@@ -93,7 +93,7 @@ impl SocketAdapter for FlowAdapter {
     fn visit_socket(&self, _: &mut dyn FnMut(&TcpStream)) {}
 
     fn set_budget(&self, budget: &Budget) {
-        self.0.lock().queue.reservation = Some(budget.create_reservation());
+        self.0.lock().queue.reservation.get_or_insert_with(|| budget.create_reservation());
     }
 
     fn start_transfer(&self, context: &Context<'_>, _: u64, _: bool) {
@@ -174,6 +174,7 @@ impl Client {
         handle_event: impl FnMut(FlowEvent<'_>) + Send + 'static,
     ) -> Flow {
         let (client, adapter) = (self.clone(), FlowAdapter::new(handle_event));
+        adapter.set_budget(&self.flow_budget);
         let flow = Flow(adapter.clone());
         tokio::spawn(async move {
             let is_complete = match client.resolve_stream_service(&destination).await {

@@ -144,7 +144,8 @@ impl Application {
                     super::mark_application_reset(&mut report);
                     pipe.fail_input(StreamError { reason: Reason::ApplicationReset, report: Some(report) });
                 }
-                self.connection.socket.find_read_offset().into_iter().for_each(|it| engine.record_read_offset(key, it));
+                let read_offset = self.connection.socket.find_read_offset(self.owner.application_address);
+                read_offset.into_iter().for_each(|it| engine.record_read_offset(key, it));
             }
         }
         // A blocked socket is where acknowledgements would otherwise stop.

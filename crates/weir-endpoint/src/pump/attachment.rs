@@ -68,6 +68,8 @@ pub(crate) struct Owner {
     pub is_open: bool,
     /// The socket leads to a service, and not to a client's application.
     pub is_connector: bool,
+    /// That of the application's socket, if the TUN device joins it to the stream's.
+    pub application_address: Option<std::net::SocketAddr>,
 }
 
 impl Owner {

@@ -151,9 +151,14 @@ impl ApplicationSocket {
     }
 
     /// Returns how many bytes the application has read from its own end, if that is visible.
-    pub fn find_read_offset(&self) -> Option<u64> {
+    pub fn find_read_offset(&self, application_address: Option<SocketAddr>) -> Option<u64> {
         let mut offset = if let Self::Pipe(pipe) = self { Some(pipe.get_peer_read_offset()) } else { None };
-        self.visit_socket(|socket| offset = local_socket::find_peer_read_offset(socket.into()));
+        self.visit_socket(|socket| {
+            offset = match application_address {
+                Some(address) => socket.peer_addr().ok().and_then(|peer| local_socket::find_read_offset(address, peer)),
+                None => local_socket::find_peer_read_offset(socket.into()),
+            }
+        });
         offset
     }
 

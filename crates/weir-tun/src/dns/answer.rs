@@ -33,8 +33,8 @@ impl Responder for DeviceContext {
 async fn answer_query(session: &DeviceContext, query: &Query<'_>) -> Option<Vec<u8>> {
     let (client, name) = (session.gateway.client(), query.name.as_str());
     if let Some(address) = query.get_reverse_address().filter(|address| session.pool.subnet().contains(address)) {
-        return Some(match session.address_book.lock().get_name(address) {
-            Some(name) if query.record_type == Some(TYPE::PTR) => query.reply_with_name(name),
+        return Some(match session.address_book.get_name(address) {
+            Some(name) if query.record_type == Some(TYPE::PTR) => query.reply_with_name(&name),
             Some(_) => query.reply_without_records(RCODE::NoError),
             None => query.reply_without_records(RCODE::NameError),
         });
@@ -82,18 +82,14 @@ async fn answer_query(session: &DeviceContext, query: &Query<'_>) -> Option<Vec<
 async fn answer_address(session: &DeviceContext, query: &Query<'_>) -> io::Result<Vec<u8>> {
     let name = &query.name;
     let Ok(destination) = Destination::new(name, None) else { return Ok(query.reply_without_records(RCODE::NoError)) };
-    let needs_check = {
-        let book = session.address_book.lock();
-        let is_listed = || session.gateway.client().get_directory().has_pattern(&HostPattern::Name(name.clone()));
-        book.get_used_percent() >= MAX_UNCHECKED_PERCENT
-            && book.get_address(name).is_none()
-            && destination.may_move()
-            && !is_listed()
-    };
+    let (book, directory) = (&session.address_book, session.gateway.client().get_directory());
+    let is_listed = !destination.may_move() || directory.has_pattern(&HostPattern::Name(name.clone()));
+    let needs_check =
+        !is_listed && book.get_address(name).is_none() && book.get_used_percent() >= MAX_UNCHECKED_PERCENT;
     if needs_check && query_site(session, name, RecordType::A).await?.is_empty() {
         return Ok(query.reply_without_records(RCODE::NameError));
     }
-    let address = session.address_book.lock().allocate_address(name)?;
+    let address = book.allocate_address(name, is_listed).await?;
     if session.network.borrow().pool_conflicts.contains(&address.into()) {
         return Err(io::Error::other(format!(
             "another link uses its address {address}; install the helper with another --pool"

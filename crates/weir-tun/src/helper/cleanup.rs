@@ -3,53 +3,71 @@
 use std::{
     collections::BTreeSet,
     io,
-    net::{IpAddr, UdpSocket},
+    net::IpAddr,
+    os::{
+        linux::net::SocketAddrExt,
+        unix::net::{SocketAddr, UnixDatagram},
+    },
+    path::Path,
     time::Duration,
 };
 
+use futures_util::FutureExt;
 use tokio::time::{sleep, timeout};
 
-use super::{program::run_program, resolver::restore_resolver, routes::RouteTable, settings::replace_settings};
+use super::{
+    DEVICE_NAME, program::run_program, resolver::restore_resolver, routes::RouteTable, settings::replace_settings,
+};
 use crate::{Pool, device::Device, pool::Side, protocol::is_helper_running};
 
 /// A client that has lost its helper closes the device within this time, unless it is stopped.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(4);
-const CLOSE_POLL_INTERVAL: Duration = Duration::from_millis(20);
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+const EXIT_DELAY: Duration = Duration::from_millis(500);
+const LOCK_NAME: &str = "weir-tun-cleanup";
 
 /// Removes what a killed helper has left. It does nothing while a helper runs.
 pub async fn restore_system(pool: Pool) -> io::Result<()> {
-    if is_helper_running().await {
+    // A process that is exiting closes its descriptors one by one.
+    if is_helper_running().await && sleep(EXIT_DELAY).then(|()| is_helper_running()).await {
         return Ok(());
     }
     let restoration = restore_resolver();
-    wait_for_device_closure(pool).await;
-    // The next helper may have started meanwhile.
+    let _lock = acquire_cleanup_lock().await;
     if is_helper_running().await {
         return restoration;
     }
-    restoration.and(remove_orphans(pool).await)
+    restoration.and(remove_leftovers(pool).await)
 }
 
-/// Aborts the connections of the previous device, which nothing has reset if its helper and its client were both killed,
-/// and removes its rules.
+/// Keeps a new helper from serving a client while [`restore_system`] removes its predecessor's settings. Any user can bind
+/// the name, so the wait has a timeout.
+pub async fn acquire_cleanup_lock() -> Option<UnixDatagram> {
+    let address = SocketAddr::from_abstract_name(LOCK_NAME).expect("LOCK_NAME is short");
+    poll_until(2 * CLOSE_TIMEOUT, || UnixDatagram::bind_addr(&address).ok()).await
+}
+
+/// Aborts the connections of the previous device, which nothing has reset if its helper and its client were both killed.
+/// Then it removes the rules, which have kept their packets off other links.
 pub async fn remove_leftovers(pool: Pool) -> io::Result<()> {
-    wait_for_device_closure(pool).await;
-    remove_orphans(pool).await
+    let device_path = Path::new("/proc/sys/net/ipv4/conf").join(DEVICE_NAME);
+    poll_until(CLOSE_TIMEOUT, || (!device_path.exists()).then_some(())).await;
+    let conflicts = RouteTable::read().await?.list_pool_conflicts(pool, &[]);
+    let sides = Vec::from_iter(Side::ALL.into_iter().filter(|&it| !conflicts.contains(&pool.get_address(it, false))));
+    let result = if sides.is_empty() { Ok(()) } else { abort_sockets(pool, &sides).await.map(drop) };
+    result.and(remove_settings().await)
 }
 
-async fn wait_for_device_closure(pool: Pool) {
-    let wait = async {
-        while UdpSocket::bind((pool.get_address(Side::Application, false), 0)).is_ok() {
-            sleep(CLOSE_POLL_INTERVAL).await;
+async fn poll_until<T>(max_wait: Duration, get_value: impl Fn() -> Option<T>) -> Option<T> {
+    let poll = async {
+        loop {
+            match get_value() {
+                Some(value) => return value,
+                None => sleep(POLL_INTERVAL).await,
+            }
         }
     };
-    let _ = timeout(CLOSE_TIMEOUT, wait).await;
-}
-
-/// The sockets end first, because the rules keep their packets off other links.
-async fn remove_orphans(pool: Pool) -> io::Result<()> {
-    let result = abort_sockets(pool, &Side::ALL).await.map(drop);
-    result.and(remove_settings().await)
+    timeout(max_wait, poll).await.ok()
 }
 
 /// Removes the rules and the routes that the kernel does not remove with the device.

@@ -24,7 +24,7 @@ use tokio::{
 
 pub use self::cleanup::restore_system;
 use self::{
-    cleanup::{end_connections, remove_leftovers, remove_settings},
+    cleanup::{acquire_cleanup_lock, end_connections, remove_leftovers, remove_settings},
     program::run_program,
     reconciler::follow_client,
     resolver::{LOOPBACK_SERVER, restore_resolver},
@@ -60,7 +60,9 @@ pub async fn serve_helper(options: HelperOptions, stop: impl Future<Output = ()>
     // Each query that waits for another server has a socket.
     weir_transport::platform::raise_descriptor_limit()?;
     log_failure(restore_resolver());
+    let lock = acquire_cleanup_lock().await;
     log_failure(remove_leftovers(options.pool).await);
+    drop(lock);
     tracing::info!(event = "tun_helper_started", user_id = options.user_id, pool = %options.pool);
     let stop = stop.shared();
     let result = loop {

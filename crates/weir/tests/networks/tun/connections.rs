@@ -176,6 +176,80 @@ fn idle_connections_end_after_the_helper_and_the_client_are_both_killed() {
 }
 
 #[test]
+fn connect_completes_after_a_lost_syn_ack() {
+    require_lab!();
+    let (deployment, client) = start_site();
+    let (_helper, listener) = (start_helper(&client), listen_on_all_addresses(&deployment.connector.host, 80));
+    let rules = "table ip loss { chain input { type filter hook prerouting priority -400;
+        iifname weir0 ip daddr 198.19.0.1 tcp flags & (syn | ack) == syn | ack numgen inc mod 2 == 0 drop; }; }";
+    client.host.run_nftables(rules).unwrap();
+    for greeting in ["", "greeting"] {
+        thread::scope(|scope| {
+            let connect = scope.spawn(|| connect_to_host(&client, "10.20.0.1", 80).unwrap());
+            let (mut service, _) = listener.accept().unwrap();
+            service.write_all(greeting.as_bytes()).unwrap();
+            let application = connect.join().unwrap();
+            drop(service);
+            assert_eq!(io::read_to_string(application).unwrap(), greeting);
+        });
+    }
+    assert_eq!(deployment.connector.wait_for_events("stream_opened", 2).len(), 2);
+}
+
+#[test]
+fn no_socket_waits_for_a_device_that_has_gone() {
+    require_lab!();
+    let (deployment, client) = start_site();
+    let site = &deployment.connector.host;
+    let listener = listen_on_all_addresses(site, 80);
+    site.run_nftables("insert rule inet lab_firewall input tcp dport 81 counter drop").unwrap();
+    let mut helper = start_helper(&client);
+    thread::scope(|scope| {
+        let connect = scope.spawn(|| connect_to_host(&client, "10.20.0.1", 81).unwrap_err().kind());
+        wait_until("the connector dials", || {
+            !read_output(site.command("nft").args(["list", "ruleset"])).contains("packets 0 ")
+        });
+        helper.send_signal(Signal::KILL);
+        assert_eq!(connect.join().unwrap(), ErrorKind::ConnectionRefused);
+    });
+    wait_until("the client has no device", || client.read_metric("weir_client_tun_active") == 0.0);
+
+    let _helper = start_helper(&client);
+    let (mut application, _service) = open_connection(&client, "10.20.0.1", &listener);
+    // As if the client were killed between reading its socket's last segment and writing it.
+    client.host.run_nftables("insert rule inet lab_firewall output ip saddr 198.19.0.2 drop").unwrap();
+    client.kill();
+    assert_eq!(application.read(&mut [0]).unwrap_err().kind(), ErrorKind::ConnectionAborted);
+}
+
+/// Both cases take longer than a timeout: 30 s for a reader that seems idle, and 45 s for connection tracking.
+#[test]
+fn slow_reader_and_half_closed_connection_lose_nothing() {
+    require_lab!();
+    let (deployment, client) = start_site();
+    let (_helper, listener) = (start_helper(&client), listen_on_all_addresses(&deployment.connector.host, 80));
+    client.host.run(|| fs::write("/proc/sys/net/netfilter/nf_conntrack_tcp_timeout_close_wait", "30").unwrap());
+    let [(half_closed, mut late_service), (mut reader, mut service)] =
+        [(); 2].map(|()| open_connection(&client, "app.corp.example", &listener));
+    half_closed.shutdown(Shutdown::Write).unwrap();
+    let payload = fs::read(create_payload(deployment.directory(), 600_000)).unwrap();
+    service.write_all(&payload).unwrap();
+    wait_until("the connector has the data", || {
+        weir_transport::platform::get_unacknowledged_bytes(&service).unwrap() == 0
+    });
+    weir_transport::platform::disconnect_socket((&service).into()).unwrap();
+    let mut received = vec![0; 25_000];
+    for chunk in received.chunks_mut(500) {
+        reader.read_exact(chunk).unwrap();
+        thread::sleep(std::time::Duration::from_secs(1));
+    }
+    late_service.write_all(b"reply").and_then(|()| late_service.shutdown(Shutdown::Write)).unwrap();
+    assert_eq!(reader.read_to_end(&mut received).unwrap_err().kind(), ErrorKind::ConnectionReset);
+    assert!(received == payload, "{} bytes", received.len());
+    assert_eq!(io::read_to_string(half_closed).unwrap(), "reply");
+}
+
+#[test]
 fn another_user_and_a_foreign_page_are_refused() {
     require_lab!();
     let (deployment, client) = start_site();

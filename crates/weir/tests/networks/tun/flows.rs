@@ -276,3 +276,37 @@ fn flow_that_only_receives_survives_upgrades_with_its_source_port() {
     assert_eq!(service.recv_from(&mut [0; 4]).unwrap().1, source);
     assert_eq!(connector.read_events("stream_opened").len(), 1);
 }
+
+#[test]
+fn full_table_replaces_the_idlest_flow_and_not_one_that_waits_for_its_reply() {
+    require_lab!();
+    let (deployment, client) = start_site();
+    let (_helper, site) = (start_helper(&client), &deployment.connector.host);
+    let (_log, server) = (start_echo(site, "10.20.0.2:80"), site.run(|| UdpSocket::bind("10.20.0.2:81").unwrap()));
+    server.set_read_timeout(Some(TIMEOUT)).unwrap();
+    let connect = |port| Application::connect(&client, ([10, 20, 0, 2], port).into());
+    weir_transport::platform::raise_descriptor_limit().unwrap();
+    let open_flow = |_| Some(connect(80)).inspect(|application| application.assert_echo(b"query"));
+    let _answered = Vec::from_iter((0..1024).map(open_flow));
+    for _ in 0..20 {
+        let waiting = connect(81);
+        waiting.send_datagram(b"query");
+        let (_, peer) = server.recv_from(&mut [0; 8]).unwrap();
+        let _next = open_flow(0);
+        server.send_to(b"reply", peer).unwrap();
+        assert_eq!(waiting.receive_datagram().unwrap(), b"reply");
+    }
+}
+
+#[test]
+fn opening_flow_keeps_the_first_datagram_of_a_burst() {
+    require_lab!();
+    let (deployment, client) = start_site();
+    let (_helper, site) = (start_helper(&client), &deployment.connector.host);
+    let log = start_echo(site, "10.20.0.2:80");
+    let application = Application::connect(&client, ([10, 20, 0, 2], 80).into());
+    client.pause();
+    (0..150).for_each(|index| application.send_datagram(&[index; 1400]));
+    client.send_signal(Signal::CONT);
+    assert_eq!(log.recv_timeout(TIMEOUT).unwrap().1[0], 0);
+}
