@@ -1,6 +1,6 @@
 # Quiet links, and circuits built ahead
 
-**Decision: a session that has been unused for 28 s, and has a subflow around any relay or region, has a heartbeat of 2.5 s
+**Decision: a session that has been unused for 28 s, and has a subflow around any relay or region, has a heartbeat of 2 s (2.5 s before [history-10](bugs/history-10.md))
 instead of 1 s. A heartbeat of 25 s saved four times the packets, and lost because it broke the 5 s promise. On links of 200 ms
 or more, the client keeps a circuit to the four likeliest sites.**
 

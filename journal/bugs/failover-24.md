@@ -13,7 +13,7 @@ connector does not take the client for dead.
 
 **Failed attempt.** Timing a record's delivery by its report included the report's own delay, and a dead connection then outlasted the 5 s of its test.
 
-**Tests.** `a_connection_is_stalled_only_if_its_backlog_stops_arriving`, written after the fix. `known_issues::a_policer_that_starts_during_a_download_interrupts_no_stream` shows the rest.
+**Tests.** `a_connection_is_stalled_only_if_its_backlog_stops_arriving`, written after the fix. `known_issues::a_policer_that_starts_during_a_download_interrupts_no_stream` shows the rest. `the_interruptions_behind_a_policer_lose_no_stream` checks that they are harmless.
 
 **Rerun.** `transport/throttle_breaks_streams.py`: 0 and 2 interruptions, where it had 6 and 10. At 128 kbit/s with 16 clients there are 74, and 44 behind Squid, but no reset.
 

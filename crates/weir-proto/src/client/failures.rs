@@ -137,7 +137,7 @@ impl Client {
     /// The circuits stay, because the link may revive before any other path works.
     pub(super) fn handle_link_silent(&mut self, now: Instant, id: LinkId) {
         let Some(link) = self.network.links.get(id) else { return };
-        tracing::warn!(event = "link_silent", peer = %link.peer().name);
+        link.log_silence(now);
         let teardown = link.create_teardown(now, Reason::ClientLinkSilent, CloseReason::Silent);
         link.circuits().collect::<Vec<_>>().into_iter().for_each(|it| self.handle_circuit_silent(now, it, &teardown));
         self.network.defer_replacement(now);
@@ -159,7 +159,7 @@ impl Client {
         let move_at = now + self.engine.get_idle_delay(now, key, now);
         match notice {
             Notice::ClientSilent => {
-                let teardown = self.engine.sessions[key].describe_client_silence();
+                let teardown = self.engine.sessions[key].describe_client_silence(now);
                 self.handle_circuit_silent(now, circuit, &teardown);
                 self.engine.probe_subflow(now, circuit);
             }

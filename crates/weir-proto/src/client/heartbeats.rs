@@ -8,13 +8,12 @@ use super::{
 };
 use crate::{
     Instant,
-    endpoint::{MAX_SUBFLOW_COUNT, SessionKey},
-    link::MAX_DETECTION_TIME,
+    endpoint::{MAX_SUBFLOW_COUNT, SessionKey, timeouts::QUIET_DELAY},
     wire::Lease,
 };
 
-/// A session is quiet after this long without use. By then an idle heartbeat has checked the links of its standbys.
-const QUIET_DELAY: Duration = Duration::from_secs(28);
+/// It leaves time for one round trip on a standby, but not for a dial and a build.
+const QUIET_DETECTION_TIME: Duration = Duration::from_millis(3700);
 
 impl Client {
     /// A link is watched while it carries the preferred subflow of a session with streams, or during an outage.
@@ -32,7 +31,7 @@ impl Client {
             for id in links.chain(state.watch.subscribed_links.first().copied()) {
                 let interval = match self.network.links.get(id).filter(|_| state.is_quiet) {
                     None => ACTIVE_HEARTBEAT,
-                    Some(link) => link.find_heartbeat_interval(MAX_DETECTION_TIME).max(ACTIVE_HEARTBEAT),
+                    Some(link) => link.find_heartbeat_interval(QUIET_DETECTION_TIME).max(ACTIVE_HEARTBEAT),
                 };
                 intervals.entry(id).and_modify(|lowest| *lowest = interval.min(*lowest));
             }

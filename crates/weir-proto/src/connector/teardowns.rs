@@ -66,7 +66,7 @@ impl Connector {
 impl ConnectorSession {
     pub(super) fn handle_silent_client(&mut self, now: Instant, circuit: CircuitKey) {
         let Some(session) = self.engine.sessions.get(self.key) else { return };
-        self.engine.report_failure(now, circuit, &session.describe_client_silence(), MAX_MEASURED_SILENCE);
+        self.engine.report_failure(now, circuit, &session.describe_client_silence(now), MAX_MEASURED_SILENCE);
         self.review_at = now;
     }
 

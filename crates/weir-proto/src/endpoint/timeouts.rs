@@ -12,6 +12,8 @@ pub(crate) const MIN_DETECTION_DELAY: Duration = Duration::from_millis(400);
 pub(crate) const MAX_DETECTION_DELAY: Duration = Duration::from_millis(3200);
 /// Behind a long queue, an endpoint notices a silence later than that. Its own measurement counts up to this time.
 pub(crate) const MAX_MEASURED_SILENCE: Duration = Duration::from_millis(4300);
+/// A session may be quiet after this long without use. By then an idle heartbeat has checked the links of its standbys.
+pub(crate) const QUIET_DELAY: Duration = Duration::from_secs(28);
 /// Assumed for a relay whose region has not been measured.
 pub(crate) const UNKNOWN_RTT: Duration = Duration::from_millis(500);
 

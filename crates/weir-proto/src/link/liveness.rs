@@ -4,21 +4,28 @@
 //! arrived for the timeout. Timing from the ping makes the rule hold at any heartbeat interval and after this process
 //! has itself been suspended.
 //!
-//! Only a pong dates a failure. Other bytes can come from a slow link's queue, or from a peer that no longer hears.
+//! Only a pong dates a failure. Other bytes can come from a slow link's queue, or from a peer that no longer hears. So a
+//! link that survives its silence is also silent [`REPORT_DEADLINE`] after that date, whatever has arrived since.
 
 use std::time::Duration;
 
 use super::Link;
-use crate::{Instant, time::WindowedMinimum};
+use crate::{
+    Instant,
+    time::{WindowedMinimum, to_u32},
+};
 
 /// For a busy link between servers. With the liveness timeout, this finds a silent neighbor within 2.3 s.
 pub(crate) const SERVER_HEARTBEAT: Duration = Duration::from_millis(500);
 /// Long enough for a lost packet to be retransmitted twice, and short enough to resume a stream within 4 s.
 const MIN_TIMEOUT: Duration = Duration::from_millis(1700);
 const MAX_TIMEOUT: Duration = Duration::from_millis(3000);
-/// A silence that is found within this time of the failure is still reported within 5 s, but no time is left for a dial and
-/// a build. The relay's own heartbeat takes 0.5 s longer.
-pub(crate) const MAX_DETECTION_TIME: Duration = Duration::from_millis(4200);
+/// The rest of the promised 5 s is for the report's trip to the far end, and for a query that decides on a reset.
+pub(crate) const REPORT_DEADLINE: Duration = Duration::from_secs(4);
+/// A lowest RTT above this includes a queue through which the link was dialed, and must not postpone a report.
+const MAX_PATH_RTT: Duration = Duration::from_secs(1);
+/// A lease ends this long after its time, counted from the date of the failure, so no date may be earlier than that.
+const MAX_DATING_ERROR: Duration = Duration::from_secs(2);
 /// Behind a queue that overflows, TCP can need four retransmissions, each after twice the last one's wait.
 const BACKOFF_FACTOR: u32 = 16;
 const MIN_RTT_WINDOW: Duration = Duration::from_secs(60);
@@ -68,8 +75,9 @@ impl<T: Copy> Link<T> {
     /// Returns the heartbeat interval with which this end finds a silence within `detection_time`.
     pub fn find_heartbeat_interval(&self, detection_time: Duration) -> Duration {
         // Each change costs a ping, so small changes of the RTT must not cause one.
-        let spare_time = detection_time.saturating_sub(self.liveness.get_timeout());
-        SERVER_HEARTBEAT * spare_time.div_duration_f64(SERVER_HEARTBEAT) as u32
+        let spare_time =
+            (detection_time + self.liveness.get_path_rtt() / 2).saturating_sub(self.liveness.get_timeout());
+        (SERVER_HEARTBEAT * spare_time.div_duration_f64(SERVER_HEARTBEAT) as u32).min(MAX_DATING_ERROR)
     }
 
     /// Whether the last pong came too late to prevent a silence. The next silence is then probably a queue, to which
@@ -84,6 +92,13 @@ impl<T: Copy> Link<T> {
         (liveness.answered_ping_at >= since).then_some(liveness.latest_rtt.saturating_sub(liveness.min_rtt.get()?))
     }
 
+    pub fn log_silence(&self, now: Instant) {
+        let [last_byte_age_ms, ping_age_ms, failure_age_ms] =
+            [now - self.last_received_at(), self.get_ping_age(now), now - self.liveness.estimate_failure_time()]
+                .map(|age| to_u32(age.as_millis()));
+        tracing::warn!(event = "link_silent", peer = %self.peer.name, last_byte_age_ms, ping_age_ms, failure_age_ms);
+    }
+
     /// How long a ping has been unanswered.
     pub fn get_ping_age(&self, now: Instant) -> Duration {
         self.liveness.unanswered_ping.map_or(Duration::ZERO, |ping| now - ping.queued_at)
@@ -96,6 +111,10 @@ pub(super) struct Liveness {
     pub last_received_at: Instant,
     /// Pings only after an interval without a byte, which halves the heartbeats on a relay's many client links.
     is_passive: bool,
+    /// False for a link that closes when it is silent, since a queue must not close it.
+    has_report_deadline: bool,
+    /// When the last silence ended. That silence has been reported, so the deadline starts again.
+    revived_at: Instant,
     /// When the last ping that the peer has answered was sent.
     answered_ping_at: Instant,
     /// The heartbeat interval when its pong arrived.
@@ -121,11 +140,13 @@ struct UnansweredPing {
 }
 
 impl Liveness {
-    pub fn new(now: Instant, heartbeat_interval: Duration, is_passive: bool) -> Self {
+    pub fn new(now: Instant, heartbeat_interval: Duration, is_passive: bool, has_report_deadline: bool) -> Self {
         Self {
             heartbeat_interval,
             last_received_at: now,
             is_passive,
+            has_report_deadline,
+            revived_at: Instant::ZERO,
             answered_ping_at: now,
             answered_interval: heartbeat_interval,
             unanswered_ping: None,
@@ -142,6 +163,9 @@ impl Liveness {
     /// Returns whether the link had been silent.
     pub fn note_received(&mut self, now: Instant) -> bool {
         self.last_received_at = now;
+        if self.is_silent {
+            self.revived_at = now;
+        }
         std::mem::take(&mut self.is_silent)
     }
 
@@ -155,7 +179,7 @@ impl Liveness {
         let interval = if self.is_passive { self.heartbeat_interval } else { self.answered_interval };
         let was_watched =
             interval <= MAX_ACTIVE_INTERVAL && now - self.last_received_at <= interval + MAX_HEARTBEAT_DELAY;
-        let travel_time = self.min_rtt.get().unwrap_or_default() / 2;
+        let travel_time = self.get_path_rtt() / 2;
         let earliest_failure_at = match (was_watched, self.is_passive) {
             (false, _) => now,
             (true, false) => self.answered_ping_at + travel_time,
@@ -178,6 +202,10 @@ impl Liveness {
 
     pub fn rtt(&self) -> Duration {
         self.smoothed_rtt.unwrap_or(INITIAL_RTT)
+    }
+
+    fn get_path_rtt(&self) -> Duration {
+        self.min_rtt.get().unwrap_or_default().min(MAX_PATH_RTT)
     }
 
     fn get_timeout(&self) -> Duration {
@@ -222,6 +250,22 @@ impl Liveness {
         self.unanswered_ping.map_or(self.last_received_at, |ping| ping.earliest_failure_at)
     }
 
+    /// The date that a silent link's streams get. The failure may have come as late as the next pong's return.
+    pub fn get_failure_date(&self) -> Instant {
+        let interval = self.answered_interval.min(MAX_DATING_ERROR);
+        let excess = (interval + self.get_path_rtt() / 2).saturating_sub(MAX_DATING_ERROR);
+        self.estimate_failure_time()
+            + if self.has_report_deadline && !self.is_passive { excess } else { Duration::ZERO }
+    }
+
+    /// When an unanswered ping makes the link silent, whatever other bytes, margins and stalls there have been.
+    pub fn get_report_deadline(&self) -> Instant {
+        let Some(ping) = self.unanswered_ping.filter(|_| self.has_report_deadline) else { return Instant::NEVER };
+        // A passive side pings too rarely for its pongs to date a failure. Its peer has the same deadline, by pongs.
+        let heard_at = if self.is_passive { self.last_received_at } else { self.revived_at };
+        ping.earliest_failure_at.max(heard_at) + REPORT_DEADLINE
+    }
+
     /// How long after a failure either side declares the link silent, at most.
     pub fn estimate_detection_delay(&self) -> Duration {
         self.heartbeat_interval.min(MAX_ACTIVE_INTERVAL / 2) + self.get_timeout()
@@ -232,6 +276,18 @@ impl Liveness {
     pub fn defer_silence(&mut self, now: Instant, max_lateness: Duration) -> bool {
         let is_late = now - self.next_deadline() > max_lateness;
         is_late && self.unanswered_ping.as_mut().is_some_and(|ping| !std::mem::replace(&mut ping.is_deferred, true))
+    }
+
+    /// When a further ping follows the unanswered one. With one ping at a time, two round trips of 2 s in a row would
+    /// pass the deadline.
+    pub fn get_repeat_time(&self, last_sent_at: Instant) -> Instant {
+        let is_repeated = self.has_report_deadline && !self.is_passive && !self.is_silent && self.is_awaiting_reply();
+        if is_repeated { last_sent_at + self.heartbeat_interval } else { Instant::NEVER }
+    }
+
+    /// Whether bytes have arrived within the timeout, so that a silence is probably a queue.
+    pub fn is_receiving(&self, now: Instant) -> bool {
+        now - self.last_received_at < MIN_TIMEOUT
     }
 
     pub fn is_awaiting_reply(&self) -> bool {
@@ -245,7 +301,8 @@ impl Liveness {
             Some(since) => {
                 let deadline = since + self.get_timeout().max(self.initial_delay + MIN_TIMEOUT / 2);
                 let extension = BACKOFF_FACTOR * self.shared_delay.saturating_sub(REPLY_MARGIN / 5);
-                deadline.max((deadline + extension).min(self.estimate_failure_time() + MAX_DETECTION_TIME))
+                let extended = deadline.max((deadline + extension).min(self.estimate_failure_time() + REPORT_DEADLINE));
+                extended.min(self.get_report_deadline())
             }
             None if self.is_passive => self.last_received_at + self.heartbeat_interval,
             None => self.answered_ping_at + self.heartbeat_interval,

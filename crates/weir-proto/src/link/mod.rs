@@ -63,7 +63,7 @@ use self::{
 pub(crate) use self::{
     cell_source::CellSource,
     gossip_buffer::{MEMORY_REFUSAL, SMALL_GOSSIP_SIZE},
-    liveness::{MAX_DETECTION_TIME, SERVER_HEARTBEAT},
+    liveness::{REPORT_DEADLINE, SERVER_HEARTBEAT},
     outgoing_gossip::{EncodedUpdate, OutgoingGossip},
     update_transfer::MIN_UPDATE_WINDOW,
 };
@@ -338,7 +338,7 @@ impl<T: Copy> Link<T> {
             bulk_limit: BulkLimit::None,
             bulk: BulkTransport::new(options.tuning.pacing),
             segment_loss: SegmentLoss::default(),
-            liveness: Liveness::new(now, options.heartbeat_interval, is_client_link),
+            liveness: Liveness::new(now, options.heartbeat_interval, is_client_link, !options.silence_grace.is_zero()),
             peer_heartbeat_interval: Duration::ZERO,
             pings: PingTracker::default(),
             control: PendingControl::default(),

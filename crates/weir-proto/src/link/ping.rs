@@ -30,7 +30,7 @@ impl<T: Copy> Link<T> {
 pub(super) struct PingTracker {
     /// The send times of the unanswered pings, oldest first.
     outstanding: VecDeque<Instant>,
-    last_sent_at: Instant,
+    pub last_sent_at: Instant,
     slowest_pong: Option<(Instant, Duration)>,
 }
 

@@ -144,9 +144,12 @@ fn measure_router(link: &str, client_count: usize, is_upload: bool, seed: u64) -
 
 #[test]
 fn downloads_behind_one_router_use_most_of_its_rate() -> TestResult {
-    let shares = measure_router("rate=2 delay=5 queue=200", 20, false, 1)?;
-    // Each client whose first flight keeps it silent counts four times.
-    assert!(shares.interruption_count <= 12 && shares.goodput > 0.6, "{shares:?}");
+    let runs = (1..=16).map(|seed| measure_router("rate=2 delay=5 queue=200", 20, false, seed));
+    let runs = runs.collect::<Result<Vec<_>, _>>()?;
+    // Each client whose first flight keeps it silent counts four times. One seed has anything from 0 to 36.
+    let interruption_count: usize = runs.iter().map(|shares| shares.interruption_count).sum();
+    let goodput = runs.iter().map(|shares| shares.goodput).sum::<f64>() / runs.len() as f64;
+    assert!(interruption_count <= 10 * runs.len() && goodput > 0.65, "{runs:?}");
     Ok(())
 }
 

@@ -14,10 +14,11 @@ use crate::{
     Instant,
     endpoint::{
         CircuitKey, Engine, SessionKey,
-        timeouts::{MAX_DETECTION_DELAY, MIN_DETECTION_DELAY, RESUME_TIMEOUT},
+        timeouts::{MAX_DETECTION_DELAY, MIN_DETECTION_DELAY, QUIET_DELAY, RESUME_TIMEOUT},
     },
+    link::REPORT_DEADLINE,
     time::to_u32,
-    wire::{Break, Reason, Signal, Teardown},
+    wire::{Break, Lease, Reason, Signal, Teardown},
 };
 
 /// Idle sessions exchange their `Break`s within this time. All at once, those of a failed relay would queue ahead of
@@ -27,10 +28,13 @@ pub(crate) const IDLE_SPREAD: Duration = Duration::from_millis(900);
 const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl Session {
-    /// Returns the cause for a `Notice::ClientSilent`. The entry relay's heartbeat takes longer on a long path.
-    pub fn describe_client_silence(&self) -> Teardown {
-        let silence_ms = to_u32((MAX_DETECTION_DELAY + self.rtt() + self.get_margin()).as_millis());
-        Teardown { silence_ms, ..Teardown::new(Reason::ClientLinkSilent) }
+    /// Returns the cause for a `Notice::ClientSilent`. The entry relay's heartbeat takes longer on a long path, and
+    /// until the report deadline for a quiet session.
+    pub fn describe_client_silence(&self, now: Instant) -> Teardown {
+        let silence = MAX_DETECTION_DELAY + self.rtt() + self.get_margin();
+        let may_be_quiet = self.lease != Lease::MIN && !self.is_in_use(now - silence - QUIET_DELAY);
+        let silence = if may_be_quiet { silence.max(REPORT_DEADLINE) } else { silence };
+        Teardown { silence_ms: to_u32(silence.as_millis()), ..Teardown::new(Reason::ClientLinkSilent) }
     }
 
     /// Both ends have left the subflow of `circuit` while it worked, so its loss no longer interrupts a stream.

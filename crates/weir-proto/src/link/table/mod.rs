@@ -3,6 +3,8 @@
 mod circuits;
 mod deferral;
 mod load;
+#[cfg(test)]
+mod silence_tests;
 mod timers;
 
 use std::{collections::VecDeque, time::Duration};
@@ -103,7 +105,7 @@ impl<T: Copy> Link<T> {
     /// Describes this link's failure, for the circuits that it carried.
     pub fn create_teardown(&self, now: Instant, reason: Reason, close_reason: CloseReason) -> Teardown {
         let silence = match close_reason {
-            CloseReason::Silent if self.is_silent() => now - self.liveness.estimate_failure_time(),
+            CloseReason::Silent if self.is_silent() => now - self.liveness.get_failure_date(),
             // In a one-way cut only the peer hears the silence.
             CloseReason::Silent => self.liveness.estimate_detection_delay(),
             // A socket can fail just before the heartbeat would have.

@@ -12,15 +12,25 @@ use crate::{
 const HOUSEKEEPING_INTERVAL: Duration = Duration::from_secs(1);
 const IDLE_HOUSEKEEPING_INTERVAL: Duration = Duration::from_secs(5);
 pub(super) const COARSE_TIMER_STEP: Duration = Duration::from_millis(20);
-/// A timer this late means that this process was not running. Its peers get this long again to be heard.
+/// A timer this late means that this process was not running. Its peers get this long again to be heard, up to the
+/// report deadline.
 const STALL_THRESHOLD: Duration = Duration::from_millis(400);
 
 impl<T: Copy> Link<T> {
+    fn get_repeat_time(&self) -> Instant {
+        if self.control.ping { Instant::NEVER } else { self.liveness.get_repeat_time(self.pings.last_sent_at) }
+    }
+
     pub(super) fn next_deadline(&self) -> Instant {
         if !self.is_connected {
             return Instant::NEVER;
         }
-        let coarse_deadline = self.liveness.next_deadline().min(self.housekeeping_at).round_up(COARSE_TIMER_STEP);
+        let coarse_deadline = self
+            .liveness
+            .next_deadline()
+            .min(self.get_repeat_time())
+            .min(self.housekeeping_at)
+            .round_up(COARSE_TIMER_STEP);
         let is_paced = self.bulk_limit == BulkLimit::Pacing;
         coarse_deadline.min(if is_paced { self.bulk.get_retry_time() } else { Instant::NEVER })
     }
@@ -106,24 +116,31 @@ impl<T: Copy> LinkTable<T> {
         let link = &mut self.links[id];
         link.queued_deadline = Instant::NEVER;
         let mut earliest_deadline = now + Duration::from_micros(1);
+        let is_ping_due = !link.liveness.is_awaiting_reply() && now >= link.liveness.next_deadline();
+        if is_ping_due {
+            link.liveness.expect_reply(now);
+            link.control.ping = true;
+        }
+        // After a pong that is older than the report deadline, the new ping's deadline has already passed.
         if now >= link.liveness.next_deadline() {
-            if !link.liveness.is_awaiting_reply() {
-                link.liveness.expect_reply(now);
-                link.control.ping = true;
-            } else if link.liveness.defer_silence(now, 2 * COARSE_TIMER_STEP) {
+            if !is_ping_due && link.liveness.defer_silence(now, 2 * COARSE_TIMER_STEP) {
                 earliest_deadline = now + COARSE_TIMER_STEP;
-            } else if now < self.silence_suppressed_until {
-                earliest_deadline = self.silence_suppressed_until;
+            } else if let suppressed_until = self.silence_suppressed_until.min(link.liveness.get_report_deadline())
+                && now < suppressed_until
+            {
+                earliest_deadline = suppressed_until;
             } else {
                 link.liveness.is_silent = true;
-                self.stalled_link = (link.is_dialer() && !link.has_long_queue()).then_some(id).or(self.stalled_link);
+                let is_queued = link.has_long_queue() || link.liveness.is_receiving(now);
+                self.stalled_link = (link.is_dialer() && !is_queued).then_some(id).or(self.stalled_link);
                 if !link.silence_grace.is_zero() {
-                    let limit = link.liveness.get_probe_interval() * if link.has_long_queue() { 4 } else { 1 };
+                    let limit = link.liveness.get_probe_interval() * if is_queued { 4 } else { 1 };
                     self.actions.push_back(Action::LimitRetransmissionTimeout(id, Some(limit)));
                     self.events.push_back((id, LinkEvent::Silent));
                 }
             }
         }
+        link.control.ping |= now >= link.get_repeat_time();
         // The grace counts from the failure, because an idle link's last byte can be older than the whole grace.
         if link.is_silent() && now - link.liveness.estimate_failure_time() >= link.silence_grace {
             return self.remove_link(id, CloseReason::Silent, false);

@@ -1,24 +1,39 @@
 //! Promises that do not hold yet.
 
 use weir_directory::Role;
-use weir_sim::{LinkConfig, LinkLocation, StreamPlan};
+use weir_sim::{Expectation, Failure, LinkConfig, LinkLocation, Simulation, StreamPlan};
 
 use crate::support::*;
 
-/// About four seeds in five fail.
+/// Returns 25 s after a policer has cut a download's link from 20 Mbit/s to 128 kbit/s.
+fn start_policer_during_download(seed: u64, expectation: Expectation) -> Result<Simulation, Failure> {
+    let (mut simulation, client) = start_simulation(create_topology(6), seed)?;
+    simulation.expectation = expectation;
+    let link = LinkConfig::default().with_rate_mbit(20.0).with_queue_time(seconds(1)).with_delay(millis(50));
+    simulation.update_port(client, |_| link);
+    simulation.add_stream(StreamPlan::keystrokes(client, 0, millis(200), 200));
+    simulation.add_stream(StreamPlan { start_delay: seconds(8), ..StreamPlan::download(client, 0, 1 << 30) });
+    simulation.run_for(seconds(11))?;
+    simulation.set_link_config(LinkLocation::Downlink(client), link.with_rate_mbit(0.128).with_policer(20_000));
+    simulation.run_for(seconds(25))?;
+    Ok(simulation)
+}
+
+/// Every seed fails: a pong takes over 3 s, so the link cannot be told from a failed one within the report's deadline.
 #[test]
+#[should_panic(expected = "no fault touched")]
 fn a_policer_that_starts_during_a_download_interrupts_no_stream() {
-    assert_failure_count(0..48, 44, "no fault touched", |seed| {
-        let (mut simulation, client) = start_simulation(create_topology(6), seed).unwrap();
-        let link = LinkConfig::default().with_rate_mbit(20.0).with_queue_time(seconds(1)).with_delay(millis(50));
-        simulation.update_port(client, |_| link);
-        simulation.add_stream(StreamPlan::keystrokes(client, 0, millis(200), 200));
-        simulation.add_stream(StreamPlan { start_delay: seconds(8), ..StreamPlan::download(client, 0, 1 << 30) });
-        simulation.run_for(seconds(11)).unwrap();
-        simulation.set_link_config(LinkLocation::Downlink(client), link.with_rate_mbit(0.128).with_policer(20_000));
-        simulation.run_for(seconds(25)).unwrap();
-        Ok(())
-    });
+    (0..48).for_each(|seed| _ = start_policer_during_download(seed, Expectation::Availability).unwrap());
+}
+
+#[test]
+fn the_interruptions_behind_a_policer_lose_no_stream() -> TestResult {
+    for seed in 0..48 {
+        let mut simulation = start_policer_during_download(seed, Expectation::Safety)?;
+        run_until(&mut simulation, seconds(60), |it| it.streams()[0].is_complete())?;
+        assert!(simulation.streams()[1].ends().all(|end| !end.is_closed()), "seed {seed}");
+    }
+    Ok(())
 }
 
 #[test]

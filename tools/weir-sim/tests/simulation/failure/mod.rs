@@ -10,6 +10,7 @@ mod leases;
 mod narrowband;
 mod parking;
 mod roaming;
+mod silence;
 mod timing;
 mod upgrade;
 mod worldwide;
