@@ -37,7 +37,7 @@ const PROVISIONAL_LIFETIME: Duration = Duration::from_secs(3600);
 pub(crate) enum CredentialRequest {
     Enrollment(EnrollRequest),
     /// The credential has a valid signature, and the caller holds its key.
-    Renewal(SignedCredential, Option<Confirmation>),
+    Renewal(SignedCredential, Option<Box<Confirmation>>),
     Login(Box<Admission>),
 }
 

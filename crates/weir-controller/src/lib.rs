@@ -40,6 +40,7 @@ mod recovery;
 #[cfg(test)]
 mod recovery_tests;
 mod replication;
+mod request_order;
 pub mod scim;
 mod scim_resources;
 mod server;

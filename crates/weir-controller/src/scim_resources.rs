@@ -50,6 +50,8 @@ pub(crate) struct Resources {
     index: OrdSet<(ResourceKind, IndexKey, u64)>,
     /// The ids of a group and of a user.
     memberships: OrdSet<(u64, u64)>,
+    /// The version of the entry that last stored a resource, if it did so without changing it.
+    write_versions: OrdMap<u64, u64>,
     pub active_user_count: usize,
 }
 
@@ -106,7 +108,17 @@ impl Resources {
         self.memberships.range((group_id, 0)..=(group_id, u64::MAX)).map(|(_, user_id)| *user_id)
     }
 
-    pub fn apply_record(&mut self, (kind, id, resource): &ResourceRecord) {
+    /// Returns the version of the last request that changed the resource or its members, or repeated a removal.
+    pub fn get_write_version(&self, id: u64, resource: &Resource) -> u64 {
+        self.write_versions.get(&id).copied().unwrap_or(resource.version)
+    }
+
+    /// `version` is that of the record's entry.
+    pub fn apply_record(&mut self, (kind, id, resource): &ResourceRecord, version: u64) {
+        match resource {
+            Some(resource) if resource.version < version => self.write_versions.insert(*id, version),
+            _ => self.write_versions.remove(id),
+        };
         let previous = match resource {
             Some(resource) => self.tables[*kind as usize].insert(*id, resource.clone()),
             None => self.tables[*kind as usize].remove(id),

@@ -1,10 +1,6 @@
 //! The HTTPS API: accepts connections, authenticates callers and dispatches requests.
 
-use std::{
-    net::SocketAddr,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use http_body_util::{BodyExt, Limited};
 use hyper::{
@@ -14,7 +10,7 @@ use hyper::{
 };
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::{
-    sync::{Mutex, Semaphore, watch},
+    sync::{Semaphore, watch},
     time::timeout,
 };
 use weir_directory::{AdmissionError, Endorsement, Name, Role, Signed, SignedCredential, StateDirectory, VerifyingKey};
@@ -45,7 +41,8 @@ use crate::{
     maintenance::Maintenance,
     metrics::Metrics,
     oidc::Logins,
-    scim::{RequestStart, is_scim_path},
+    request_order::RequestStart,
+    scim::is_scim_path,
 };
 
 const MAX_ENROLL_REQUEST_SIZE: usize = 1024;
@@ -133,11 +130,14 @@ impl Server {
             let shared = shared.clone();
             run_until_stopped(stop_receiver.clone(), async move { serve_connection(&shared, incoming, permit).await })
         };
-        let handle_https = move |stream, permit| {
-            run_until_stopped(api_stop_receiver.clone(), serve_json_connection(api_shared.clone(), stream, permit))
+        let handle_https = move |stream, permit, start| {
+            let connection = serve_json_connection(api_shared.clone(), stream, permit, start);
+            run_until_stopped(api_stop_receiver.clone(), connection)
         };
+        let api_controller = controller.clone();
+        let start_request = move || api_controller.start_http_request();
         tokio::select! {
-            () = listener.serve_with_https(handle_link, handle_https) => {}
+            () = listener.serve_with_https(handle_link, start_request, handle_https) => {}
             never = console_listener.serve(controller.clone()) => match never {},
             () = maintenance.run() => {}
             never = controller.enforce_access_retention() => match never {},
@@ -166,8 +166,7 @@ struct Caller<'a> {
     address: Option<SocketAddr>,
     /// Held until the caller has shown a credential or a token, so that the listener bounds anonymous connections.
     permit: HandshakePermit,
-    /// The log's, from before the TLS handshake.
-    start_version: u64,
+    start: RequestStart,
 }
 
 async fn run_until_stopped(mut stop_receiver: watch::Receiver<()>, connection: impl Future<Output = ()>) {
@@ -177,18 +176,16 @@ async fn run_until_stopped(mut stop_receiver: watch::Receiver<()>, connection: i
     }
 }
 
-async fn serve_json_connection(shared: Arc<Shared>, stream: HttpsStream, permit: HandshakePermit) {
+async fn serve_json_connection(shared: Arc<Shared>, stream: HttpsStream, permit: HandshakePermit, start: RequestStart) {
     let (controller, permit) = (&shared.controller, &permit);
-    let get_start = || RequestStart { time: Instant::now(), version: controller.get_snapshot().version() };
-    let (opened_at, next_start) = (Instant::now(), Mutex::new(get_start()));
     let answer_request = async |request: Request| {
-        let (path, mut start) = (request.uri().path(), next_start.lock().await);
+        let path = request.uri().path();
         let (endpoint, mut response) = if is_console_path(path) {
-            ("console", controller.answer_console_request(request, Transport::Https, || permit.release()).await)
+            ("console", controller.answer_console_request(request, Transport::Https, start, || permit.release()).await)
         } else if is_scim_path(path) {
-            ("scim", controller.answer_scim_request(request, *start, || permit.release()).await)
+            ("scim", controller.answer_scim_request(request, start, || permit.release()).await)
         } else {
-            ("api", controller.answer_json_request(request, || permit.release()).await)
+            ("api", controller.answer_json_request(request, start, || permit.release()).await)
         };
         let label = match response.status() {
             StatusCode::SERVICE_UNAVAILABLE => "unavailable",
@@ -196,11 +193,8 @@ async fn serve_json_connection(shared: Arc<Shared>, stream: HttpsStream, permit:
             _ => "ok",
         };
         shared.metrics.requests.get_or_create(&[("endpoint", endpoint), ("result", label)]).inc();
-        // An import is one request for each user.
-        if endpoint != "scim" || label != "ok" || opened_at.elapsed() >= ADMIN_TIMEOUT {
-            close_after(&mut response);
-        }
-        *start = get_start();
+        // On a reused connection, an old request could not be told from one that follows an idle period.
+        close_after(&mut response);
         response
     };
     if let Err(error) = serve_requests(stream, |request| (false, answer_request(request))).await {
@@ -210,11 +204,10 @@ async fn serve_json_connection(shared: Arc<Shared>, stream: HttpsStream, permit:
 
 async fn serve_connection(shared: &Shared, incoming: Incoming, permit: HandshakePermit) {
     let (controller, address) = (&*shared.controller, incoming.socket.peer_address().ok());
-    let snapshot = controller.get_snapshot();
+    let (start, snapshot) = (controller.start_request(), controller.get_snapshot());
     let Ok((stream, tls_key)) = accept_caller(incoming, &snapshot.authority).await else { return };
-    let start_version = snapshot.version();
     drop(snapshot);
-    let caller = &Caller { shared, controller, tls_key, address, permit, start_version };
+    let caller = &Caller { shared, controller, tls_key, address, permit, start };
     let answer_request = |request: Request| (has_heartbeats(request.uri().path()), caller.route_request(request));
     if let Err(error) = serve_requests(stream, answer_request).await {
         tracing::debug!(event = "connection_failed", %error);
@@ -342,7 +335,7 @@ impl Caller<'_> {
             Some(true) => Some(self.get_logins()?.confirm_renewal(&signed.credential, sealed_session).await?).unzip(),
             _ => (None, None),
         };
-        let request = CredentialRequest::Renewal(signed, confirmation);
+        let request = CredentialRequest::Renewal(signed, confirmation.map(Box::new));
         let held = HeldDirectory { version: held_version, groups: held_groups };
         let grant = self.shared.renewals.issue_grant(self.controller, request, held, version).await?;
         Ok(Grant { sealed_session, ..grant })
@@ -398,7 +391,7 @@ impl Caller<'_> {
         self.permit.release();
         let options = RequestOptions::parse_query(request.uri().query().unwrap_or_default());
         let request: AdminRequest = read_body(request, MAX_AUTHENTICATED_REQUEST_SIZE).await?;
-        self.controller.handle_admin_request(&certificate, request, options, self.start_version).await
+        self.controller.handle_admin_request(&certificate, request, options, self.start).await
     }
 
     /// Checks what a restored database cannot get wrong: the signature, possession of the key, and known revocations.

@@ -183,7 +183,7 @@ impl Snapshot {
             let grants = account.iter().flat_map(|it| &it.grants);
             self.grant_expiries.extend(grants.map(|grant| (grant.expires_at, name.clone())));
         }
-        entry.scim_resources.iter().for_each(|record| self.scim.apply_record(record));
+        entry.scim_resources.iter().for_each(|record| self.scim.apply_record(record, entry.version));
         for (command_id, delivery) in &entry.deliveries {
             match delivery {
                 Some(delivery) => self.deliveries.insert(*command_id, delivery.clone()),

@@ -9,7 +9,7 @@ use std::{
 use imbl::ordmap::DiffItem;
 use tokio::time::Instant;
 use weir_directory::{Authority, Contents, LogBlock, LogPosition, Name, Scope, Signed, UnixSeconds};
-use weir_enrollment::{api::Refusal, get_unix_seconds};
+use weir_enrollment::get_unix_seconds;
 
 use crate::{
     account::{Account, Accounts, Subject},
@@ -196,26 +196,6 @@ impl<'a> Transaction<'a> {
             || self.marks != self.base.marks
             || self.accounts != self.base.accounts
             || self.contents != *self.base.contents()
-    }
-
-    /// Keeps an abandoned request from overwriting a later command.
-    ///
-    /// A paused replica cannot know that its caller has given up. But the caller was waiting during the TLS handshake,
-    /// so every later command has a higher version than `start_version`, which the replica held before it. Only a
-    /// caller that still waits sends a refused request again.
-    pub fn check_order(&self, start_version: u64) -> Result<(), Refusal> {
-        let (before, after) = (&self.base.marks, &self.marks);
-        let is_staff_newer = before.staff_version > start_version;
-        let overwrites_account = |item: DiffItem<'_, '_, Name, Arc<Account>>| match item {
-            DiffItem::Add(..) => is_staff_newer,
-            DiffItem::Update { old: (_, account), .. } | DiffItem::Remove(_, account) => {
-                is_staff_newer || account.version > start_version
-            }
-        };
-        let is_superseded = self.base.accounts.diff(&self.accounts).any(overwrites_account)
-            || (after.staff_version != before.staff_version && is_staff_newer)
-            || (after.topology_version != before.topology_version && before.topology_version > start_version);
-        if is_superseded { Err(Refusal::Superseded) } else { Ok(()) }
     }
 
     /// `logged` is from [`Snapshot::get_logged_state`].

@@ -111,10 +111,14 @@ async fn https_shares_the_port_with_links() {
     certificate.configure_listener(&mut config);
     let listener = Listener::bind(config).await.unwrap();
     let address = listener.local_addresses()[0];
-    tokio::spawn(listener.serve_with_https(echo_records, |mut stream, _| async move {
-        let head = read_head(&mut stream).await.unwrap();
-        stream.write_all(head.as_bytes()).await.and(stream.shutdown().await).unwrap();
-    }));
+    tokio::spawn(listener.serve_with_https(
+        echo_records,
+        || (),
+        |mut stream, _, ()| async move {
+            let head = read_head(&mut stream).await.unwrap();
+            stream.write_all(head.as_bytes()).await.and(stream.shutdown().await).unwrap();
+        },
+    ));
     let fetch = async |address, request: &str| {
         let (mut stream, mut response) = (certificate.connect(address).await.unwrap(), String::new());
         stream.write_all(request.as_bytes()).await.and(stream.read_to_string(&mut response).await).unwrap();

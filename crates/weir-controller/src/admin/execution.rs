@@ -17,6 +17,7 @@ use crate::{
     error::{Error, refuse_input},
     invitation::Terms,
     recovery::UntrustedCopies,
+    request_order::RequestStart,
     token_seeds::{TokenSeeds, delete_seeds},
     topology::Topology,
     transaction::{Transaction, WriteMode},
@@ -26,8 +27,7 @@ use crate::{
 pub(crate) struct Command<'a> {
     pub principal: Principal<'a>,
     pub options: RequestOptions,
-    /// The log's, from before the caller's TLS handshake. See [`Transaction::check_order`].
-    pub start_version: u64,
+    pub start: RequestStart,
 }
 
 pub(crate) struct Outcome {
@@ -141,10 +141,17 @@ impl Controller {
             if let Some(&sequence) = command_id.and_then(|id| transaction.base.commands.get(&id)) {
                 return Ok(Err(sequence));
             }
+            if let (AdminRequest::RetireKeys { .. }, Principal::Certificate(certificate)) = (request, command.principal)
+                && certificate.body.key_index < transaction.authority.chain().newest_index()
+            {
+                let message = "nothing was retired, because the key has been rotated again, and retiring would end \
+                               this admin's credential; check `weir admin status`, and repeat the command";
+                return Err(refuse_input(None, message).into());
+            }
             let mut reply = transaction.run_request(request, command.options, inputs)?;
             let has_changes = transaction.has_changes();
             if has_changes {
-                transaction.check_order(command.start_version)?;
+                transaction.check_order(command.start)?;
                 let secrets: Vec<_> = reply.get_tokens().iter_mut().map(|it| std::mem::take(&mut it.token)).collect();
                 transaction.entry.replies.push(command_id.map(|id| (id, encode(&reply))).unwrap_or_default());
                 reply.get_tokens().iter_mut().zip(secrets).for_each(|(issued, token)| issued.token = token);

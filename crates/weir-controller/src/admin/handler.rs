@@ -8,19 +8,19 @@ use super::{
 use crate::{
     controller::Controller,
     error::{Error, refuse_input},
+    request_order::RequestStart,
 };
 
 const KEY_REQUIRED_MESSAGE: &str = "a controller that has not caught up cannot tell whether an admin is revoked; run \
     `skip-catch-up` with its configuration, so that the state directory holds its `network-key`";
 
 impl Controller {
-    /// See [`Command::start_version`].
     pub(crate) async fn handle_admin_request(
         &self,
         certificate: &AdminCertificate,
         request: AdminRequest,
         options: RequestOptions,
-        start_version: u64,
+        start: RequestStart,
     ) -> Result<AdminResponse, Error> {
         // The admin may have been revoked through another replica.
         self.refresh_snapshot().await?;
@@ -41,7 +41,7 @@ impl Controller {
             request => {
                 self.wait_for_startup().await?;
                 self.record_admin(certificate).await?;
-                let command = Command { principal: Principal::Certificate(certificate), options, start_version };
+                let command = Command { principal: Principal::Certificate(certificate), options, start };
                 let outcome = self.execute_command(&command, &request).await?;
                 is_replicated = outcome.is_replicated;
                 outcome.reply

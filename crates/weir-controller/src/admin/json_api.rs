@@ -18,7 +18,7 @@ use super::{
     json_routes::{RouteError, parse_request},
     output::convert_status,
 };
-use crate::{controller::Controller, error::Error, http_connection::Request};
+use crate::{controller::Controller, error::Error, http_connection::Request, request_order::RequestStart};
 
 /// About 400,000 rows of a staff list.
 const MAX_BODY_SIZE: usize = 64 << 20;
@@ -73,9 +73,10 @@ impl Controller {
     pub(crate) async fn answer_json_request(
         &self,
         request: Request,
+        start: RequestStart,
         record_authentication: impl FnOnce(),
     ) -> Response<Bytes> {
-        match self.run_json_request(request, record_authentication).await {
+        match self.run_json_request(request, start, record_authentication).await {
             Ok(response) => response,
             Err(Failure { status, message, allowed_methods }) => {
                 let mut response = create_response(status, &json!({ "error": message }));
@@ -108,6 +109,7 @@ impl Controller {
     async fn run_json_request(
         &self,
         request: Request,
+        start: RequestStart,
         record_authentication: impl FnOnce(),
     ) -> Result<Response<Bytes>, Failure> {
         if request.uri().path() == NETWORK_DOCUMENT_PATH && self.config.oidc.is_some() {
@@ -117,14 +119,10 @@ impl Controller {
         }
         let token = self.authenticate_bearer(request.headers()).await?;
         record_authentication();
-        // A command that commits while the body is read counts as later.
-        let start_version = self.get_snapshot().version();
-
         let (head, body) = request.into_parts();
         let body = read_body(body).await?;
         let request = parse_request(&head.method, head.uri.path_and_query().map_or("", |it| it.as_str()), &body)?;
-        let command =
-            Command { principal: Principal::Token(&token), options: RequestOptions::default(), start_version };
+        let command = Command { principal: Principal::Token(&token), options: RequestOptions::default(), start };
         let Outcome { reply, is_replicated } = self.execute_command(&command, &request).await?;
         let (status, value) = self.convert_reply(&request, reply)?;
         let mut response = create_response(status, &value);

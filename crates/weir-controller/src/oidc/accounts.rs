@@ -21,6 +21,8 @@ pub(crate) struct Confirmation {
     pub subject: Subject,
     /// With `None` the account keeps its groups. Those that the topology lacks are ignored.
     pub groups: Option<Vec<Name>>,
+    /// The log's, from before the provider was asked. Groups that were set afterwards may be newer than `groups`.
+    pub start_version: u64,
 }
 
 /// A login that the provider has confirmed.
@@ -63,6 +65,8 @@ impl Transaction<'_> {
             }),
         };
         let groups = self.select_groups(&account, confirmation)?;
+        // A login's code works only once, so it cannot ask again.
+        let groups = groups.filter(|_| account.groups_version <= confirmation.start_version);
         self.actor = name.to_string();
         if account.get_subject() != Some(&confirmation.subject) {
             account.provider.get_or_insert_default().subject = Some(Arc::new(confirmation.subject.clone()));
@@ -90,6 +94,9 @@ impl Transaction<'_> {
         let account = self.get_account(name).filter(|account| account.get_subject() == Some(&confirmation.subject));
         let account = account.ok_or(Refusal::LoginRequired("its user is no longer linked to that login".into()))?;
         let groups = self.select_groups(account, confirmation)?;
+        if groups.is_some() && account.groups_version > confirmation.start_version {
+            return Err(Refusal::ProviderUnavailable("the user's groups have changed since its answer".into()));
+        }
         groups.map_or(Ok(()), |groups| self.set_groups(&Invitee { name: name.clone(), groups, line: None }))
     }
 
@@ -153,7 +160,7 @@ impl Transaction<'_> {
     }
 
     fn find_or_create_account(&self, admission: &Admission) -> Result<(Name, Account), Refusal> {
-        let Confirmation { subject, groups } = &admission.confirmation;
+        let Confirmation { subject, groups, .. } = &admission.confirmation;
         if let Some(name) = self.find_linked_name(subject)
             && let Some(account) = self.get_account(&name)
         {

@@ -84,6 +84,7 @@ impl Logins {
                 None,
             ),
         };
+        let start_version = self.controller.get_snapshot().version();
         let tokens = match self.provider.request_tokens(&grant).await {
             Err(ProviderError::Refused(it)) if it.error == "authorization_pending" => {
                 return Ok(Err(LoginReply::Pending));
@@ -108,7 +109,7 @@ impl Logins {
             Ok(name) => name.map_err(|error| error.to_string()),
             Err(_) => Err(format!("the provider sends no claim {}", config.name_claim)),
         };
-        let confirmation = Confirmation { subject: subject.clone(), groups: self.read_groups(&claims)? };
+        let confirmation = Confirmation { subject: subject.clone(), groups: self.read_groups(&claims)?, start_version };
         Ok(Ok((
             Admission { confirmation, name, request },
             ProviderSession { rotation_count: 0, refresh_token, subject, user_id },
@@ -152,6 +153,8 @@ impl Logins {
         if session.subject.issuer != self.provider.config.issuer {
             return Err(require_login("the network has another identity provider").into());
         }
+        self.controller.refresh_snapshot().await?;
+        let start_version = self.controller.get_snapshot().version();
         let grant = [("grant_type", "refresh_token"), ("refresh_token", &session.refresh_token)];
         let tokens = match self.provider.request_tokens(&grant).await {
             Err(ProviderError::Refused(it)) if it.error != "invalid_client" => {
@@ -167,7 +170,10 @@ impl Logins {
             }
         }
         let groups = self.read_refreshed_groups(&tokens, &session).await.map_err(Refusal::from)?;
-        Ok((Confirmation { subject: session.subject.clone(), groups }, self.seal_session(credential, &session)))
+        Ok((
+            Confirmation { subject: session.subject.clone(), groups, start_version },
+            self.seal_session(credential, &session),
+        ))
     }
 
     async fn read_refreshed_groups(

@@ -1,10 +1,11 @@
 //! Filters and attribute paths (RFC 7644, sections 3.4.2.2 and 3.5.2).
 
 use serde_json::Value;
+use time::{OffsetDateTime, format_description::well_known::Rfc3339};
 
 const MAX_LENGTH: usize = 16 << 10;
 const MAX_DEPTH: usize = 16;
-const CORE_SCHEMA_PREFIX: &str = "urn:ietf:params:scim:schemas:core:2.0:";
+pub(super) const CORE_SCHEMA_PREFIX: &str = "urn:ietf:params:scim:schemas:core:2.0:";
 
 #[derive(Debug, Clone, PartialEq)]
 pub enum Filter {
@@ -51,8 +52,7 @@ impl Filter {
             }
             Self::Compare(path, operator, expected) => path.select_values(resource).into_iter().any(|actual| {
                 // A complex attribute is compared by its `value`.
-                let is_case_exact = matches!(&*path.attribute, "id" | "externalid");
-                operator.compare_values(get_member(actual, "value").unwrap_or(actual), expected, is_case_exact)
+                operator.compare_values(get_member(actual, "value").unwrap_or(actual), expected, path)
             }),
             Self::Not(filter) => !filter.matches(resource),
             Self::And(filters) => filters.iter().all(|filter| filter.matches(resource)),
@@ -69,6 +69,15 @@ impl Filter {
         }
     }
 
+    /// Counts the comparisons, which bound the work of one match for each element of an attribute.
+    pub fn count_terms(&self) -> usize {
+        match self {
+            Self::Present(path) | Self::Compare(path, ..) => 1 + path.filter.as_ref().map_or(0, |it| it.count_terms()),
+            Self::Not(filter) => filter.count_terms(),
+            Self::And(filters) | Self::Or(filters) => filters.iter().map(Self::count_terms).sum(),
+        }
+    }
+
     /// `attribute` is in lowercase.
     pub fn uses_attribute(&self, attribute: &str) -> bool {
         match self {
@@ -80,27 +89,46 @@ impl Filter {
 }
 
 impl Operator {
-    fn compare_values(self, actual: &Value, expected: &Value, is_case_exact: bool) -> bool {
-        let (Value::String(actual), Value::String(expected)) = (actual, expected) else {
-            return self == Self::Equal && actual == expected;
+    fn is_substring_test(self) -> bool {
+        matches!(self, Self::Contains | Self::StartsWith | Self::EndsWith)
+    }
+
+    /// A number or a Boolean is compared as its text, since clients send ids without quotes and flags with them.
+    fn compare_values(self, actual: &Value, expected: &Value, path: &Path) -> bool {
+        let is_case_exact = matches!(&*path.attribute, "id" | "externalid");
+        let convert_value = |value: &Value| match value {
+            Value::String(text) => Some(if is_case_exact { text.clone() } else { text.to_lowercase() }),
+            Value::Number(_) | Value::Bool(_) => Some(value.to_string()),
+            _ => None,
         };
-        let [actual, expected] =
-            [actual, expected].map(|text| if is_case_exact { text.clone() } else { text.to_lowercase() });
+        let [Some(actual), Some(expected)] = [actual, expected].map(convert_value) else { return false };
+        let ordering =
+            if path.is_time() { parse_time(&actual).cmp(&parse_time(&expected)) } else { actual.cmp(&expected) };
         match self {
-            Self::Equal => actual == expected,
-            Self::NotEqual => actual != expected,
+            Self::Equal => ordering.is_eq(),
+            Self::NotEqual => ordering.is_ne(),
             Self::Contains => actual.contains(&expected),
             Self::StartsWith => actual.starts_with(&expected),
             Self::EndsWith => actual.ends_with(&expected),
-            Self::Greater => actual > expected,
-            Self::GreaterOrEqual => actual >= expected,
-            Self::Less => actual < expected,
-            Self::LessOrEqual => actual <= expected,
+            Self::Greater => ordering.is_gt(),
+            Self::GreaterOrEqual => ordering.is_ge(),
+            Self::Less => ordering.is_lt(),
+            Self::LessOrEqual => ordering.is_le(),
         }
     }
 }
 
+/// A time without an offset is in UTC.
+fn parse_time(text: &str) -> Option<OffsetDateTime> {
+    let parse = |text: &str| OffsetDateTime::parse(text, &Rfc3339).ok();
+    parse(text).or_else(|| parse(&format!("{text}Z")))
+}
+
 impl Path {
+    fn is_time(&self) -> bool {
+        matches!(self.sub_attribute.as_ref().unwrap_or(&self.attribute).as_str(), "created" | "lastmodified")
+    }
+
     pub fn parse(text: &str) -> Result<Self, String> {
         Parser::parse_whole(text, |parser| parser.parse_path(0))
     }
@@ -184,7 +212,15 @@ impl<'a> Parser<'a> {
             ("le", Operator::LessOrEqual),
         ];
         match operators.into_iter().find(|(keyword, _)| self.take_keyword(keyword)) {
-            Some((_, operator)) => Ok(Filter::Compare(path, operator, self.parse_value()?)),
+            Some((_, operator)) => {
+                let value = self.parse_value()?;
+                let is_comparable = !path.is_time()
+                    || operator.is_substring_test()
+                    || value.is_null()
+                    || value.as_str().and_then(parse_time).is_some();
+                let expected = "a time such as \"2027-01-31T09:00:00Z\"";
+                is_comparable.then_some(Filter::Compare(path, operator, value)).ok_or(expected.into())
+            }
             None if self.take_keyword("pr") || path.filter.is_some() => Ok(Filter::Present(path)),
             None => Err("an operator".into()),
         }
@@ -254,7 +290,7 @@ mod tests {
     #[test]
     fn filters_select_as_the_rfc_specifies() {
         let emails = json!([{ "type": "home", "value": "a@home.test" }, { "type": "work", "value": "a@work.test" }]);
-        let user = json!({ "userName": "O'Malley \"Ada\"", "externalId": "Ab", "active": false, "emails": emails });
+        let user = json!({ "userName": "O'Malley \"Ada\"", "externalId": "Ab", "active": false, "emails": emails, "id": "12", "meta": { "lastModified": "2027-01-10T09:00:00.500Z" } });
         for (text, expected) in [
             (r#"USERNAME Eq "o'malley \"ada\"""#, true),
             (r#"urn:ietf:params:scim:schemas:core:2.0:User:userName sw "O'""#, true),
@@ -264,6 +300,10 @@ mod tests {
             (r#"emails[type eq "work"].value eq "a@home.test""#, false),
             (r#"emails[type eq "work" and value ew "home.test"]"#, false),
             (r#"emails co "@home" and emails.type eq "work""#, true),
+            (r#"id eq 12 and active eq "False""#, true),
+            (r#"meta.lastModified gt "2027-01-10T09:30:00+01:00""#, true),
+            (r#"meta.lastModified gt "2027-01-10T08:30:00-01:00""#, false),
+            (r#"meta.lastModified gt "2027-01-10T09:00:00Z" and meta[lastModified eq "2027-01-10T09:00:00.5"]"#, true),
             ("active eq False or title pr and title pr", true),
             ("(active eq false or title pr) and title pr", false),
             (r#"not(title pr) and title eq null and title ne "x""#, true),
@@ -275,9 +315,20 @@ mod tests {
     #[test]
     fn malformed_filter_is_refused() {
         let nested = format!("{}a pr{}", "(".repeat(4000), ")".repeat(4000));
-        for text in
-            ["", "a", "a eq", "a eq b", r#"a eq "b"#, "a pr b pr", "(a pr", "not a pr", "a[b pr", "a.b.c pr", &nested]
-        {
+        for text in [
+            "",
+            "a",
+            "a eq",
+            "a eq b",
+            r#"a eq "b"#,
+            "a pr b pr",
+            "(a pr",
+            "not a pr",
+            "a[b pr",
+            "a.b.c pr",
+            "meta.created gt 1",
+            &nested,
+        ] {
             assert!(Filter::parse(text).is_err(), "{text}");
         }
     }

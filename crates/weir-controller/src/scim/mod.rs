@@ -2,6 +2,7 @@
 
 mod failure;
 pub mod filter;
+mod member_filter;
 mod ownership;
 mod patch;
 mod provisioning;
@@ -9,4 +10,4 @@ mod query;
 mod routes;
 mod schema;
 
-pub(crate) use routes::{RequestStart, is_scim_path};
+pub(crate) use routes::is_scim_path;

@@ -6,13 +6,19 @@ use serde_json::{Value, json};
 
 use super::{
     failure::Failure,
-    filter::{Filter, Operator, Path, get_member, list_elements},
-    schema::{Attribute, ValueType, find_attribute, is_ignored_attribute, list_attributes},
+    filter::{Filter, Path, get_member, list_elements},
+    member_filter::MemberFilter,
+    schema::{Attribute, ValueType, find_attribute, format_schema_urn, is_ignored_attribute, list_attributes},
 };
-use crate::scim_resources::{ResourceKind, Resources};
+use crate::scim_resources::{Resource, ResourceKind, Resources};
 
 /// Of one resource's attributes, which every relay stores in its copy of the log.
 const MAX_ATTRIBUTES_SIZE: usize = 4096;
+/// Of one attribute between two operations, of which the second may remove what the first has replaced.
+const MAX_INTERMEDIATE_SIZE: usize = 2 * MAX_ATTRIBUTES_SIZE;
+/// Bounds the time for which a request holds the write lock. A step is an operation, or a comparison or change of one
+/// element. It allows a whole list of 400,000 members.
+const MAX_STEP_COUNT: usize = 1_000_000;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Operation {
@@ -30,15 +36,26 @@ pub(super) struct Edit<'a> {
     pub members: BTreeMap<u64, bool>,
     /// No user outside `members` is a member afterwards.
     pub has_all_members: bool,
+    step_count: usize,
 }
 
 impl<'a> Edit<'a> {
     /// For the whole resource `body`.
     pub fn from_resource(resources: &'a Resources, kind: ResourceKind, id: u64, body: &Value) -> Result<Self, Failure> {
-        let mut edit =
-            Self { resources, kind, id, attributes: json!({}), members: BTreeMap::new(), has_all_members: true };
-        edit.remove_members(|_| true);
+        let mut edit = Self {
+            resources,
+            kind,
+            id,
+            attributes: json!({}),
+            members: BTreeMap::new(),
+            has_all_members: true,
+            step_count: 0,
+        };
+        edit.members.extend(resources.iter_members(id).map(|id| (id, false)));
         edit.apply_object(Operation::Replace, body, true)?;
+        if kind == ResourceKind::User && edit.attributes["active"].is_null() {
+            edit.attributes["active"] = resources.get_resource(kind, id).is_none_or(|it| it.is_active).into();
+        }
         edit.finish("invalidValue")
     }
 
@@ -50,7 +67,8 @@ impl<'a> Edit<'a> {
         attributes: Value,
         body: &Value,
     ) -> Result<Self, Failure> {
-        let mut edit = Self { resources, kind, id, attributes, members: BTreeMap::new(), has_all_members: false };
+        let mut edit =
+            Self { resources, kind, id, attributes, members: BTreeMap::new(), has_all_members: false, step_count: 0 };
         let refuse_syntax = |detail| Failure::create_bad_request("invalidSyntax", detail);
         let operations = get_member(body, "Operations").and_then(Value::as_array).filter(|list| !list.is_empty());
         for element in operations.ok_or(refuse_syntax("the body has no Operations"))? {
@@ -69,11 +87,14 @@ impl<'a> Edit<'a> {
                     return Err(Failure::create_bad_request("invalidValue", "add and replace need a value"));
                 }
                 (None, value) => edit.apply_object(operation, value.unwrap_or_default(), false)?,
-                (Some(path), value) => edit.apply_operation(
-                    operation,
-                    &parse_path(path.as_str().unwrap_or_default())?,
-                    value.unwrap_or_default(),
-                )?,
+                (Some(path), value) => {
+                    let path = parse_path(path.as_str().unwrap_or_default())?;
+                    if kind == ResourceKind::User && path.attribute == "groups" {
+                        let detail = "groups is read-only; change the members of the group";
+                        return Err(Failure::create_bad_request("mutability", detail));
+                    }
+                    edit.apply_operation(operation, &path, value.unwrap_or_default())?;
+                }
             }
         }
         edit.finish("mutability")
@@ -85,13 +106,8 @@ impl<'a> Edit<'a> {
         let name = self.kind.get_unique_attribute();
         if self.attributes[name].as_str().is_none_or(|text| text.trim().is_empty()) {
             Err(Failure::create_bad_request(scim_type, format!("{name} is required")))
-        } else if self.attributes.to_string().len() > MAX_ATTRIBUTES_SIZE {
-            Err(Failure::create_bad_request(
-                "invalidValue",
-                format!("the attributes exceed {MAX_ATTRIBUTES_SIZE} bytes"),
-            ))
         } else {
-            Ok(self)
+            check_size(&self.attributes, MAX_ATTRIBUTES_SIZE).map(|_| self)
         }
     }
 
@@ -100,6 +116,10 @@ impl<'a> Edit<'a> {
         let object =
             object.as_object().ok_or(Failure::create_bad_request("invalidSyntax", "expected a JSON object"))?;
         for (key, value) in object {
+            if key.eq_ignore_ascii_case(&format_schema_urn(self.kind.as_str())) {
+                self.apply_object(operation, value, allows_unknown)?;
+                continue;
+            }
             match parse_path(key).and_then(|path| self.apply_operation(operation, &path, value)) {
                 Err(failure) if allows_unknown && failure.scim_type == Some("invalidPath") => {}
                 result => result?,
@@ -112,6 +132,8 @@ impl<'a> Edit<'a> {
         let refuse_path = || {
             Failure::create_bad_request("invalidPath", format!("no such path in the attribute {:?}", path.attribute))
         };
+        let term_count = path.filter.as_ref().map_or(0, |filter| filter.count_terms());
+        self.count_steps(1 + term_count)?;
         if self.kind == ResourceKind::Group && path.attribute == "members" {
             let is_valid = path.sub_attribute.is_none() && (path.filter.is_none() || operation == Operation::Remove);
             return if is_valid {
@@ -129,6 +151,11 @@ impl<'a> Edit<'a> {
             (_, None) => value.clone(),
             (_, Some(name)) => json!({ name: value }),
         };
+        // An element takes at least 3 bytes, and is compared with each term and each new element.
+        let element_count = check_size(&self.attributes[attribute.name], MAX_INTERMEDIATE_SIZE)? / 3;
+        check_size(&value, MAX_INTERMEDIATE_SIZE)?;
+        let added_count = list_elements(&value).len();
+        self.count_steps((element_count + added_count) * (term_count + added_count + 1))?;
         let (target, has_selector) =
             (&mut self.attributes[attribute.name], path.filter.is_some() || path.sub_attribute.is_some());
         match attribute.value_type {
@@ -156,7 +183,7 @@ impl<'a> Edit<'a> {
             ValueType::List(_) if operation == Operation::Add => {
                 let mut elements = list_elements(target).to_vec();
                 for element in list_elements(&attribute.normalize_value(&value)?) {
-                    if !elements.contains(element) && elements.len() < MAX_ATTRIBUTES_SIZE {
+                    if !elements.contains(element) {
                         elements.push(element.clone());
                     }
                 }
@@ -170,19 +197,21 @@ impl<'a> Edit<'a> {
     }
 
     fn edit_members(&mut self, operation: Operation, filter: Option<&Filter>, value: &Value) -> Result<(), Failure> {
+        self.count_steps(list_elements(value).len())?;
         match filter {
-            // The usual removal takes no time in proportion to the group.
-            Some(Filter::Compare(path, Operator::Equal, id)) if path.attribute == "value" => {
-                self.members.extend(id.as_str().and_then(parse_id).map(|id| (id, false)));
-                return Ok(());
-            }
             Some(filter) => {
-                self.remove_members(|id| filter.matches(&json!({ "value": id.to_string() })));
+                let (member_filter, term_count) = (MemberFilter::new(filter)?, filter.count_terms());
+                // The usual removal takes no time in proportion to the group.
+                let ids = member_filter.list_candidates().unwrap_or_else(|| self.list_members());
+                self.count_steps(ids.len() * term_count)?;
+                self.members.extend(ids.into_iter().filter(|id| member_filter.matches(*id)).map(|id| (id, false)));
                 return Ok(());
             }
             // Entra ID's removal lists its members in `value`.
             None if operation == Operation::Replace || (operation == Operation::Remove && value.is_null()) => {
-                self.remove_members(|_| true);
+                let ids = self.list_members();
+                self.count_steps(ids.len() / 2)?;
+                self.members.extend(ids.into_iter().map(|id| (id, false)));
                 self.has_all_members = true;
             }
             None => {}
@@ -196,6 +225,9 @@ impl<'a> Edit<'a> {
                 None if operation == Operation::Add => {
                     return Err(refuse_value(format!("no user has the id {text:.64?}")));
                 }
+                None if operation == Operation::Remove && parse_id(text).is_none() => {
+                    return Err(refuse_value(format!("{text:.64?} is not a user's id")));
+                }
                 // A deleted user must not keep a list from removing others.
                 None => {}
             }
@@ -203,10 +235,38 @@ impl<'a> Edit<'a> {
         Ok(())
     }
 
-    fn remove_members(&mut self, is_selected: impl Fn(u64) -> bool) {
-        let ids: Vec<_> = self.resources.iter_members(self.id).chain(self.members.keys().copied()).collect();
-        self.members.extend(ids.into_iter().filter(|id| is_selected(*id)).map(|id| (id, false)));
+    fn list_members(&self) -> Vec<u64> {
+        self.resources.iter_members(self.id).chain(self.members.keys().copied()).collect()
     }
+
+    fn count_steps(&mut self, step_count: usize) -> Result<(), Failure> {
+        self.step_count += step_count;
+        let detail = "the request has too many operations, members or filter terms; split it";
+        if self.step_count > MAX_STEP_COUNT { Err(Failure::create_bad_request("tooMany", detail)) } else { Ok(()) }
+    }
+
+    /// Returns whether the request deactivates the user, or says that some users are no members.
+    pub fn has_removal(&self) -> bool {
+        match self.kind {
+            ResourceKind::User => self.attributes["active"] == false,
+            ResourceKind::Group => self.has_all_members || self.members.values().any(|is_member| !is_member),
+        }
+    }
+
+    /// Returns whether the request does nothing to the group `previous` but to remove single members.
+    pub fn is_member_removal_from(&self, previous: &Resource) -> bool {
+        self.kind == ResourceKind::Group
+            && !self.has_all_members
+            && self.members.values().all(|is_member| !is_member)
+            && self.attributes == previous.parse_attributes()
+    }
+}
+
+/// Returns the size of `value` as JSON, unless it exceeds `max_size`.
+fn check_size(value: &Value, max_size: usize) -> Result<usize, Failure> {
+    let failure =
+        || Failure::create_bad_request("invalidValue", format!("the attributes exceed {MAX_ATTRIBUTES_SIZE} bytes"));
+    Some(value.to_string().len()).filter(|size| *size <= max_size).ok_or_else(failure)
 }
 
 pub(super) fn parse_id(text: &str) -> Option<u64> {

@@ -46,6 +46,7 @@ impl Transaction<'_> {
             ResourceKind::Group => (self.save_group(id, previous, edit.as_ref())?, false),
         };
         let version = previous.map_or(0, |it| it.version);
+        let is_removal = edit.as_ref().is_some_and(Edit::has_removal);
         let resource = edit.map(|edit| Resource { attributes: edit.attributes.to_string(), name, is_active, version });
         if resource.as_ref() != previous {
             let (action, described) = match (previous, &resource) {
@@ -57,8 +58,17 @@ impl Transaction<'_> {
             self.record_audit(&format!("{action}-scim-{}", kind.as_str().to_lowercase()), subject, id.to_string());
             let resource = resource.map(|resource| Arc::new(Resource { version: self.entry.version, ..resource }));
             self.entry.scim_resources.push((kind, id, resource));
+        } else if is_removal || self.has_changes() {
+            // An abandoned request must not undo a removal, even one that has found nothing to remove.
+            self.record_write(kind, id);
         }
         Ok(())
+    }
+
+    /// Raises the write version of an existing resource, and leaves it unchanged.
+    fn record_write(&mut self, kind: ResourceKind, id: u64) {
+        let resource = self.base.scim.get_table(kind).get(&id);
+        self.entry.scim_resources.extend(resource.map(|resource| (kind, id, Some(resource.clone()))));
     }
 
     /// Lists the technicians with a device or a group whom this write has revoked, or taken a group or a device from.
@@ -176,8 +186,10 @@ impl Transaction<'_> {
                 link.deactivation_version = account.revocation_version;
             }
             if attributes.is_none() {
-                (link.scim_id, link.scim_groups) = Default::default();
+                link.scim_id = None;
+                let group_ids = std::mem::take(&mut link.scim_groups);
                 account.set_groups(Vec::new(), version);
+                group_ids.into_iter().for_each(|id| self.record_write(ResourceKind::Group, id));
             }
         }
         Ok((Some(name), is_active))

@@ -64,9 +64,13 @@ impl Query {
             };
             let has_memberships = filter.uses_attribute(get_membership_attribute(kind));
             for id in find_candidates(snapshot, kind, filter).unwrap_or_else(|| table.keys().copied().collect()) {
-                if let Some(resource) = table.get(&id)
-                    && filter.matches(&self.convert_resource(snapshot, kind, id, resource, has_memberships))
-                {
+                let Some(resource) = table.get(&id) else { continue };
+                let mut value = self.convert_resource(snapshot, kind, id, resource, has_memberships);
+                // A user whose `active` is unassigned keeps its state.
+                if kind == ResourceKind::User {
+                    value["active"] = resource.is_active.into();
+                }
+                if filter.matches(&value) {
                     matches.push((kind, id, resource));
                 }
             }
@@ -124,7 +128,7 @@ impl Query {
         (value["schemas"], value["id"]) = (json!([format_schema_urn(kind.as_str())]), id.to_string().into());
         value["meta"] = json!({
             "resourceType": kind.as_str(), "location": self.format_location(kind, id),
-            "created": format_time(id), "lastModified": format_time(resource.version),
+            "created": format_time(id), "lastModified": format_time(snapshot.scim.get_write_version(id, resource)),
         });
         if has_memberships {
             let (other_kind, ids) = match kind {

@@ -1,9 +1,6 @@
 //! Answers the requests below `/scim/v2`.
 
-use std::{
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::sync::Arc;
 
 use hyper::{
     Method, Response, StatusCode,
@@ -12,6 +9,7 @@ use hyper::{
 };
 use percent_encoding::percent_decode_str;
 use serde_json::{Value, json};
+use weir_enrollment::api::Refusal;
 
 use super::{
     failure::Failure,
@@ -25,21 +23,13 @@ use crate::{
     controller::Controller,
     error::Error,
     http_connection::Request,
-    scim_resources::ResourceKind,
+    request_order::RequestStart,
+    scim_resources::{ResourceKind, Resources},
     snapshot::Snapshot,
     transaction::{Transaction, WriteMode},
 };
 
 const BASE_PATH: &str = "/scim/v2";
-/// No provider gives a request up sooner, and sends a later one in its place.
-const MIN_CLIENT_TIMEOUT: Duration = Duration::from_secs(5);
-
-/// When the caller was last known not to have sent the request. See [`Transaction::check_order`].
-#[derive(Clone, Copy)]
-pub(crate) struct RequestStart {
-    pub time: Instant,
-    pub version: u64,
-}
 
 enum Change<'a> {
     Create(&'a Value),
@@ -158,26 +148,31 @@ impl Controller {
         kind: ResourceKind,
         change: &Change<'_>,
     ) -> Result<(u64, Arc<Snapshot>), Failure> {
+        // A request that is invalid or too large never takes the write lock.
+        match change.create_edit(&self.get_snapshot().scim, kind, 0) {
+            Err(failure) if failure.status == StatusCode::BAD_REQUEST => return Err(failure),
+            _ => {}
+        }
         let apply_change = |transaction: &mut Transaction<'_>| {
-            let result = authorize_token(token, transaction.base).and_then(|()| transaction.apply_change(kind, change));
+            let result =
+                authorize_token(token, transaction.base).and_then(|()| transaction.apply_change(kind, change, start));
             if result.is_err() {
                 transaction.discard_changes();
-            } else if start.time.elapsed() >= MIN_CLIENT_TIMEOUT {
-                transaction.check_order(start.version)?;
             }
-            Ok(result.map(|id| (id, transaction.has_changes(), !transaction.entry.replies.is_empty())))
+            // Each change of a resource has an audit entry.
+            let has_effect = !transaction.entry.audit.is_empty() || transaction.accounts != transaction.base.accounts;
+            Ok(result.map(|id| (id, has_effect && transaction.entry.replies.is_empty())))
         };
         match self.write(token.name.as_str(), WriteMode::Command, apply_change).await? {
-            (Ok((id, has_changes, is_command)), snapshot) => {
-                // A request without an effect may repeat one that is not confirmed yet.
-                if has_changes && !is_command {
-                    self.poll_contacts.wait_for_relay(snapshot.version()).await;
-                } else if !self.wait_for_quorum(&snapshot).await && !matches!(change, Change::Create(_)) {
-                    let detail =
-                        "the change is in force, but fewer than half of the relays have saved it; repeat the request";
-                    return Err(Failure::new(StatusCode::SERVICE_UNAVAILABLE, detail));
-                }
+            (Ok((id, true)), snapshot) => {
+                self.poll_contacts.wait_for_relay(snapshot.version()).await;
                 Ok((id, snapshot))
+            }
+            // A request without an effect may repeat one that is not confirmed yet.
+            (Ok((id, false)), snapshot) => self.require_quorum(&snapshot).await.map(|()| (id, snapshot)),
+            // So may a deletion that finds nothing, or a creation that finds its resource.
+            (Err(failure), snapshot) if [StatusCode::NOT_FOUND, StatusCode::CONFLICT].contains(&failure.status) => {
+                self.require_quorum(&snapshot).await.and(Err(failure))
             }
             (Err(failure), _) if failure.status == StatusCode::TOO_MANY_REQUESTS => {
                 let record_refusal = |transaction: &mut Transaction<'_>| {
@@ -193,26 +188,50 @@ impl Controller {
             (Err(failure), _) => Err(failure),
         }
     }
+
+    async fn require_quorum(&self, snapshot: &Snapshot) -> Result<(), Failure> {
+        let detail = "a change is in force, but fewer than half of the relays have saved it; repeat the request";
+        let is_confirmed = self.wait_for_quorum(snapshot).await;
+        if is_confirmed { Ok(()) } else { Err(Failure::new(StatusCode::SERVICE_UNAVAILABLE, detail)) }
+    }
+}
+
+impl Change<'_> {
+    /// Also returns the resource's id, which is `new_id` for a new one. A deletion has no edit.
+    fn create_edit<'a>(
+        &self,
+        resources: &'a Resources,
+        kind: ResourceKind,
+        new_id: u64,
+    ) -> Result<(u64, Option<Edit<'a>>), Failure> {
+        let get_resource = |id| resources.get_resource(kind, id).ok_or_else(|| describe_absence(kind));
+        Ok(match *self {
+            Self::Create(body) => (new_id, Some(Edit::from_resource(resources, kind, new_id, body)?)),
+            Self::Replace(id, body) => {
+                (id, Some(get_resource(id).and_then(|_| Edit::from_resource(resources, kind, id, body))?))
+            }
+            Self::Patch(id, body) => {
+                (id, Some(Edit::from_patch(resources, kind, id, get_resource(id)?.parse_attributes(), body)?))
+            }
+            Self::Delete(id) => (get_resource(id).map(|_| id)?, None),
+        })
+    }
 }
 
 impl Transaction<'_> {
     /// Returns the resource's id.
-    fn apply_change(&mut self, kind: ResourceKind, change: &Change<'_>) -> Result<u64, Failure> {
+    fn apply_change(&mut self, kind: ResourceKind, change: &Change<'_>, start: RequestStart) -> Result<u64, Failure> {
         let resources = &self.base.scim;
-        let get_resource = |id| resources.get_resource(kind, id).ok_or_else(|| describe_absence(kind));
-        let (id, edit) = match *change {
-            Change::Create(body) => {
-                (self.entry.version, Some(Edit::from_resource(resources, kind, self.entry.version, body)?))
-            }
-            Change::Replace(id, body) => {
-                (id, Some(get_resource(id).and_then(|_| Edit::from_resource(resources, kind, id, body))?))
-            }
-            Change::Patch(id, body) => {
-                (id, Some(Edit::from_patch(resources, kind, id, get_resource(id)?.parse_attributes(), body)?))
-            }
-            Change::Delete(id) => (get_resource(id).map(|_| id)?, None),
-        };
+        let (id, edit) = change.create_edit(resources, kind, self.entry.version)?;
+        // A removal of single members concerns only their accounts, and not the group's other requests.
+        let previous = resources.get_resource(kind, id);
+        let previous = previous.filter(|it| !edit.as_ref().is_some_and(|edit| edit.is_member_removal_from(it)));
+        let is_outdated = previous.is_some_and(|it| self.is_later_write(resources.get_write_version(id, it), start));
         self.save_resource(kind, id, edit)?;
+        if is_outdated && self.has_changes() {
+            return Err(Error::from(Refusal::Superseded).into());
+        }
+        self.check_order(start).map_err(Error::from)?;
         let removals = self.list_removals();
         if !removals.is_empty() {
             self.record_removals(&removals)?;

@@ -2,7 +2,10 @@
 
 use serde_json::{Map, Value, json};
 
-use super::{failure::Failure, filter::list_elements};
+use super::{
+    failure::Failure,
+    filter::{CORE_SCHEMA_PREFIX, list_elements},
+};
 use crate::scim_resources::ResourceKind;
 
 pub(super) const MAX_PAGE_SIZE: usize = 1000;
@@ -75,7 +78,7 @@ pub(super) fn find_attribute(attributes: &[Attribute], name: &str) -> Option<Att
 
 /// `name` is in lowercase. A name with a URN belongs to a schema extension.
 pub(super) fn is_ignored_attribute(name: &str) -> bool {
-    name.contains(':') || IGNORED_ATTRIBUTES.contains(&name)
+    (name.contains(':') && !name.starts_with(CORE_SCHEMA_PREFIX)) || IGNORED_ATTRIBUTES.contains(&name)
 }
 
 impl Attribute {

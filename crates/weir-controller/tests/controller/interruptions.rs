@@ -283,3 +283,21 @@ async fn rotation_whose_reply_is_lost_adds_one_key() {
     lose_first_reply(&network, "rotate-key", async || ()).await.unwrap();
     assert_eq!(network.query_admin("status").await["newest_key_index"], 1);
 }
+
+#[tokio::test]
+async fn abandoned_rotation_adds_no_key_after_its_repetition() {
+    let network = Network::start().await;
+    abandon_command(&network, "rotate-key", async || _ = network.run_admin("rotate-key").await.unwrap()).await;
+    assert_eq!(network.query_admin("status").await["newest_key_index"], 1);
+}
+
+#[tokio::test]
+async fn retirement_does_not_end_its_callers_credential_after_another_rotation() {
+    let network = Network::start().await;
+    let credential = admin::AdminCredential::load(&network.get_path("admin")).unwrap();
+    network.run_admin("rotate-key").await.unwrap();
+    let request = admin::api::AdminRequest::RetireKeys { allow_unrenewed: true };
+    let refusal = get_refusal(credential.send_request(&create_dialer(), &request).await);
+    assert!(refusal.to_string().contains("nothing was retired"), "{refusal}");
+    assert_eq!(network.query_admin("status").await["oldest_key_index"], 0);
+}

@@ -1,6 +1,6 @@
 //! The JSON API, through an HTTPS client that verifies the controller's certificate.
 
-use std::{fs, sync::Arc};
+use std::{fs, sync::Arc, time::Duration};
 
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -13,6 +13,9 @@ use weir_controller::OidcConfig;
 use weir_directory::AdmissionError;
 
 use crate::support::*;
+
+/// After this time, an HTTP client may have given its request up.
+pub const CLIENT_TIMEOUT: Duration = Duration::from_millis(1100);
 
 pub struct Api {
     pub network: Network,
@@ -52,14 +55,25 @@ impl Api {
     }
 
     pub async fn send_request_below(&self, root: &str, token: &str, line: &str, body: Value) -> (u16, Value) {
+        self.send_delayed_request(root, token, line, body, async {}).await
+    }
+
+    /// Runs `delay` between the TLS handshake and the request, as if the controller had been paused.
+    pub async fn send_delayed_request(
+        &self,
+        root: &str,
+        token: &str,
+        line: &str,
+        body: Value,
+        delay: impl Future<Output = ()>,
+    ) -> (u16, Value) {
         let socket = TcpStream::connect(self.network.addresses[0]).await.unwrap();
         let mut stream = self.connector.connect("controller.test".try_into().unwrap(), socket).await.unwrap();
+        delay.await;
         let (line, body) =
             (line.replacen(' ', &format!(" {root}"), 1), if body.is_null() { String::new() } else { body.to_string() });
-        let headers = format!(
-            "Host: controller.test\r\nConnection: close\r\nAuthorization: Bearer {token}\r\nContent-Length: {}",
-            body.len()
-        );
+        let headers =
+            format!("Host: controller.test\r\nAuthorization: Bearer {token}\r\nContent-Length: {}", body.len());
         stream.write_all(format!("{line} HTTP/1.1\r\n{headers}\r\n\r\n{body}").as_bytes()).await.unwrap();
         let mut response = String::new();
         stream.read_to_string(&mut response).await.unwrap();
@@ -183,4 +197,25 @@ async fn bad_or_destructive_request_changes_nothing() {
     }
     assert_eq!(api.network.query_admin("audit").await, audit);
     api.require_success(&token, "PUT topology", json!({ "topology": renamed, "allow_losses": true })).await;
+}
+
+#[tokio::test]
+async fn delayed_request_does_not_undo_a_later_command() {
+    let api = Api::start().await;
+    let (network, token) = (&api.network, api.add_token("portal --role owner").await);
+    network.add_node("ada --group field").await;
+    for (line, body, later) in [
+        ("PUT identities/ada/groups", json!({ "groups": ["ops"] }), "set-groups ada field"),
+        ("POST invitations", json!({ "name": "ada", "re_enroll": true }), "revoke ada"),
+        ("POST invitations", json!({ "name": "bo", "re_enroll": true, "groups": ["ops"] }), "revoke --force bo"),
+    ] {
+        let mut expected = Value::Null;
+        let run_later = async {
+            network.run_admin(later).await.unwrap();
+            expected = network.query_admin("list technicians").await;
+            tokio::time::sleep(CLIENT_TIMEOUT).await;
+        };
+        assert_eq!(api.send_delayed_request("/api/v1/", &token, line, body, run_later).await.0, 409, "{line}");
+        assert_eq!(network.query_admin("list technicians").await, expected, "{line}");
+    }
 }

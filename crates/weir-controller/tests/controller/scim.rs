@@ -5,11 +5,13 @@ use weir_controller::OidcConfig;
 use weir_directory::AdmissionError;
 
 use crate::{
-    json_api::Api,
+    json_api::{Api, CLIENT_TIMEOUT},
     merge::{restore_and_fork, restore_and_recover},
     staff::sync_rows,
     support::{provider::Provider, *},
 };
+
+const USER_SCHEMA: &str = "urn:ietf:params:scim:schemas:core:2.0:User";
 
 struct Scim {
     api: Api,
@@ -307,6 +309,11 @@ async fn invalid_request_changes_nothing() {
         (&group, json!({ "op": "add", "path": "members", "value": [{ "value": "1" }] }), "invalidValue"),
         (&group, json!({ "op": "remove", "path": "members", "value": [{ "display": "ada" }] }), "invalidValue"),
         (&group, json!({ "op": "remove", "path": "members[value eq" }), "invalidPath"),
+        (&group, json!({ "op": "remove", "path": "members[display eq \"ada\"]" }), "invalidFilter"),
+        (&group, json!({ "op": "remove", "path": "members[value eq \"ada\"]" }), "invalidFilter"),
+        (&group, json!({ "op": "remove", "path": "members", "value": [{ "value": "ada" }] }), "invalidValue"),
+        (&users[0], json!({ "op": "remove", "path": "groups" }), "mutability"),
+        (&users[0], json!({ "op": "add", "path": format!("{USER_SCHEMA}.active"), "value": false }), "invalidPath"),
         (&group, json!({ "op": "move", "path": "members" }), "invalidSyntax"),
     ] {
         let (status, reply) =
@@ -451,4 +458,97 @@ async fn removed_groups_do_not_count_against_the_limit() {
     network.apply_topology(TOPOLOGY).await.unwrap();
     scim.create_group("field", &users).await;
     assert_eq!(scim.get_groups("ada").await, json!(["field"]));
+}
+
+#[tokio::test]
+async fn delayed_request_does_not_undo_a_later_one() {
+    let scim = Scim::start(None).await;
+    let users = [scim.create_user("ada").await];
+    let group = scim.create_group("field", &[]).await;
+    let edit_members = |operation| json!({ "op": operation, "path": "members", "value": format_members(&users) });
+    let set_external_id = |id| json!({ "op": "replace", "path": "externalId", "value": id });
+    // The second of two equal cases finds nothing to remove.
+    for (path, delayed, later) in [
+        (&group, edit_members("add"), edit_members("remove")),
+        (&group, edit_members("add"), json!({ "op": "replace", "path": "members", "value": [] })),
+        (&users[0], set_external_id("old"), set_external_id("new")),
+        (&users[0], create_activation(true), create_activation(false)),
+        (&users[0], create_activation(true), create_activation(false)),
+    ] {
+        let mut expected = Value::Null;
+        let run_later = async {
+            assert!(scim.patch_resource(path, later).await.0 < 300);
+            expected = scim.require_success(&format!("GET {path}"), Value::Null).await;
+            tokio::time::sleep(CLIENT_TIMEOUT).await;
+        };
+        let (line, body) = (format!("PATCH {path}"), json!({ "Operations": [delayed] }));
+        assert_eq!(scim.api.send_delayed_request("/scim/v2/", &scim.token, &line, body, run_later).await.0, 503);
+        assert_eq!(scim.require_success(&format!("GET {path}"), Value::Null).await, expected, "{delayed}");
+    }
+}
+
+#[tokio::test]
+async fn request_whose_work_is_not_bounded_by_a_resource_is_refused() {
+    let scim = Scim::start(None).await;
+    let user = scim.create_user("ada").await;
+    let emails = Vec::from_iter((0..100).map(|index| json!({ "value": format!("{index}@example.com") })));
+    let pair = [json!({ "op": "add", "path": "emails", "value": emails }), json!({ "op": "remove", "path": "emails" })];
+    assert_eq!(scim.patch_resource(&user, json!(pair)).await.0, 200);
+    let (status, reply) = scim.patch_resource(&user, pair.iter().cycle().take(400).cloned().collect()).await;
+    assert_eq!((status, &reply["scimType"]), (400, &json!("tooMany")));
+    let emails = json!({ "op": "add", "path": "emails", "value": vec![&emails[0]; 1000] });
+    assert_eq!(scim.patch_resource(&user, json!([emails, pair[1]])).await.0, 400);
+}
+
+#[tokio::test]
+async fn each_accepted_form_of_a_removal_takes_effect() {
+    let scim = Scim::start(None).await;
+    let users = [scim.create_user("ada").await, scim.create_user("bo").await];
+    let (group, [id, other_id]) = (scim.create_group("field", &users).await, users.each_ref().map(|it| get_id(it)));
+    for filter in [
+        format!("value eq {id}"),
+        format!("$ref eq \"https://other.test/scim/v2/Users/{id}\""),
+        format!("type eq \"User\" and value eq \"{id}\""),
+        format!("value eq \"1\" or value eq \"{id}\""),
+        format!("not (value eq \"{other_id}\")"),
+    ] {
+        scim.patch_resource(&group, json!({ "op": "add", "path": "members", "value": format_members(&users) })).await;
+        let before = scim.require_success(&format!("GET {group}"), Value::Null).await;
+        scim.patch_resource(&group, json!({ "op": "remove", "path": format!("members[{filter}]") })).await;
+        assert_eq!(
+            [scim.get_groups("ada").await, scim.get_groups("bo").await],
+            [json!([]), json!(["field"])],
+            "{filter}"
+        );
+        assert_eq!(
+            scim.count_matches("Groups", &format!("meta.lastModified gt {}", before["meta"]["lastModified"])).await,
+            1
+        );
+    }
+    scim.patch_resource(&users[0], json!({ "op": "replace", "value": { USER_SCHEMA: { "active": false } } })).await;
+    let user = scim.require_success(&format!("PUT {}", users[0]), json!({ "userName": "ada" })).await;
+    assert_eq!(user["active"], false);
+    scim.patch_resource(&users[1], json!({ "op": "remove", "path": "active" })).await;
+    assert_eq!(scim.api.network.get_state("ada").await, "revoked");
+    for filter in ["active eq false", "active eq true"] {
+        assert_eq!(scim.count_matches("Users", filter).await, 1, "{filter}");
+    }
+}
+
+#[tokio::test]
+async fn unconfirmed_removal_gets_no_final_answer() {
+    let scim = Scim::start(None).await;
+    let (network, mut relay) = (&scim.api.network, scim.api.network.add_node("relay-0").await);
+    network.add_node("ada --group field").await;
+    network.add_node("bo --group field").await;
+    let deletion = format!("DELETE {}", scim.create_user("bo").await);
+    for (line, body, final_status) in
+        [("POST Users", json!({ "userName": "ada", "active": false }), 409), (&deletion, Value::Null, 404)]
+    {
+        for _ in 0..2 {
+            assert_eq!(scim.send_request(line, body.clone()).await.0, 503, "{line}");
+        }
+        relay.synchronize_directory().await;
+        assert_eq!(scim.send_request(line, body).await.0, final_status);
+    }
 }

@@ -199,35 +199,42 @@ impl Listener {
     where
         Link: Future<Output = ()> + Send + 'static,
     {
-        self.serve_with_https(handle_link, |mut stream, _| async move {
-            let response = b"HTTP/1.1 404 Not Found\r\nContent-Length: 0\r\nConnection: close\r\n\r\n";
-            if stream.write_all(response).await.is_ok() {
-                let _ = stream.shutdown().await;
-            }
-        })
+        self.serve_with_https(
+            handle_link,
+            || (),
+            |mut stream, _, ()| async move {
+                let response = b"HTTP/1.1 404 Not Found\r\nContent-Length: 0\r\nConnection: close\r\n\r\n";
+                if stream.write_all(response).await.is_ok() {
+                    let _ = stream.shutdown().await;
+                }
+            },
+        )
         .await
     }
 
     /// Like [`Self::serve`], but `handle_https` gets each HTTP/1.1 connection whose first request is not for a tunnel.
-    pub async fn serve_with_https<Link, Https>(
+    /// It also gets what `create_context` returned before the TLS handshake, and so before the request was sent.
+    pub async fn serve_with_https<Link, Https, Context: Send>(
         self,
         handle_link: impl Fn(Incoming, HandshakePermit) -> Link + Send + Sync + 'static,
-        handle_https: impl Fn(HttpsStream, HandshakePermit) -> Https + Send + Sync + 'static,
+        create_context: impl Fn() -> Context + Send + Sync + 'static,
+        handle_https: impl Fn(HttpsStream, HandshakePermit, Context) -> Https + Send + Sync + 'static,
     ) where
         Link: Future<Output = ()> + Send + 'static,
         Https: Future<Output = ()> + Send + 'static,
     {
-        let shared = Arc::new((self.acceptor.clone(), handle_link, handle_https));
+        let shared = Arc::new((self.acceptor.clone(), handle_link, create_context, handle_https));
         let timeout = self.config.handshake_timeout;
         let pending = self.pending.clone();
         let spawn_handler = move |greeted, queue_delay, permit: HandshakePermit| {
             let (shared, supervisor, pending) = (shared.clone(), permit.clone(), pending.clone());
             // The box keeps `supervise` from holding a second copy of this large future.
             let connection = Box::pin(async move {
-                let (acceptor, handle_link, handle_https) = &*shared;
+                let (acceptor, handle_link, create_context, handle_https) = &*shared;
+                let context = create_context();
                 match classify_connection(greeted, acceptor, &permit, &pending).await {
                     Ok(Classified::Link(incoming)) => handle_link(Incoming { queue_delay, ..incoming }, permit).await,
-                    Ok(Classified::Https(stream)) => handle_https(stream, permit).await,
+                    Ok(Classified::Https(stream)) => handle_https(stream, permit, context).await,
                     Err(error) => tracing::trace!(%error, "an incoming connection failed before its handshake"),
                 }
             });

@@ -41,10 +41,11 @@ impl ConsoleListener {
                 sleep(ACCEPT_RETRY_DELAY).await;
                 continue;
             };
-            let controller = controller.clone();
+            let (start, controller) = (controller.start_http_request(), controller.clone());
             connections.spawn(timeout(CONNECTION_TIMEOUT, async move {
                 let answer_request = async |request| {
-                    let mut response = controller.answer_console_request(request, Transport::Loopback, || {}).await;
+                    let mut response =
+                        controller.answer_console_request(request, Transport::Loopback, start, || {}).await;
                     close_after(&mut response);
                     response
                 };

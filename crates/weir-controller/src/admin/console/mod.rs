@@ -24,7 +24,7 @@ use self::{
     session::ConsoleSession,
 };
 use super::api_token::ApiToken;
-use crate::{controller::Controller, error::Error, http_connection::Request};
+use crate::{controller::Controller, error::Error, http_connection::Request, request_order::RequestStart};
 
 const MAX_FORM_SIZE: usize = 8 << 10;
 
@@ -58,10 +58,11 @@ impl Controller {
         &self,
         request: Request,
         transport: Transport,
+        start: RequestStart,
         record_authentication: impl FnOnce(),
     ) -> Response<Bytes> {
         let mut session = None;
-        let result = self.create_reply(request, transport, &mut session, record_authentication).await;
+        let result = self.create_reply(request, transport, start, &mut session, record_authentication).await;
         create_response(result.unwrap_or_else(|error| Reply::Page(describe_error(error))), session.as_ref())
     }
 
@@ -70,13 +71,13 @@ impl Controller {
         &self,
         request: Request,
         transport: Transport,
+        start: RequestStart,
         session: &mut Option<ConsoleSession>,
         record_authentication: impl FnOnce(),
     ) -> Result<Reply, Error> {
         if transport == Transport::Https && self.config.certificate_file.is_none() {
             return Err(Refusal::NotFound("the console needs controller.certificate_file".into()).into());
         }
-        let start_version = self.get_snapshot().version();
         let (head, body) = request.into_parts();
         let (route, is_post) = (Route::parse(head.uri.path()), head.method == Method::POST);
         let is_allowed = match identify_initiator(&head.headers) {
@@ -114,7 +115,7 @@ impl Controller {
             let cookie = Some(self.end_session(session, transport).await?);
             return Ok(Reply::Redirect { location: HOME_PATH.into(), cookie });
         }
-        let view = View { controller: self, session, snapshot: self.get_snapshot(), parameters, start_version };
+        let view = View { controller: self, session, snapshot: self.get_snapshot(), parameters, start };
         view.create_reply(route, is_post).await
     }
 

@@ -32,6 +32,7 @@ use crate::{
     },
     controller::Controller,
     error::Error,
+    request_order::RequestStart,
     snapshot::Snapshot,
 };
 
@@ -52,8 +53,7 @@ pub(super) struct View<'a> {
     pub session: &'a ConsoleSession,
     pub snapshot: Arc<Snapshot>,
     pub parameters: Parameters,
-    /// See [`Command::start_version`].
-    pub start_version: u64,
+    pub start: RequestStart,
 }
 
 impl View<'_> {
@@ -80,9 +80,7 @@ impl View<'_> {
 
     async fn execute_request(&self, request: AdminRequest) -> Result<Outcome, Error> {
         let (principal, options) = (Principal::Token(&self.session.token), RequestOptions::default());
-        self.controller
-            .execute_command(&Command { principal, options, start_version: self.start_version }, &request)
-            .await
+        self.controller.execute_command(&Command { principal, options, start: self.start }, &request).await
     }
 
     fn is_technician(&self, name: &Name) -> bool {
