@@ -134,6 +134,7 @@ pub(crate) struct ProviderLink {
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Subject {
     pub id: String,
+    /// Empty for the `externalId` of a user whom SCIM deleted on a controller without single sign-on.
     pub issuer: String,
 }
 
@@ -257,9 +258,10 @@ impl Account {
         (!self.is_revoked).then_some(self.kind)
     }
 
-    /// Returns `None` if the name is free for another kind. SCIM can reactivate a revoked technician that it manages.
+    /// Returns `None` if the name is free for another kind. A revoked technician whom the provider knows keeps
+    /// it, because the provider's user would otherwise get a new account.
     pub fn get_reserved_kind(&self) -> Option<Kind> {
-        (!self.is_revoked || self.get_scim_id().is_some()).then_some(self.kind)
+        (!self.is_revoked || self.get_scim_id().is_some() || self.get_subject().is_some()).then_some(self.kind)
     }
 
     /// Returns the groups that its credentials have: its own, and those of its grants.

@@ -263,9 +263,9 @@ impl Transaction<'_> {
     }
 
     fn add_invitation(&mut self, name: &Name, kind: Kind, mut invitation: Invitation) -> Result<(), Refusal> {
-        let previous =
+        let mut account =
             self.get_account(name).filter(|it| it.kind == kind).cloned().unwrap_or_else(|| Account::new(kind));
-        let mut account = Account { is_revoked: false, ..previous };
+        self.reinstate_account(&mut account);
         let now = self.now;
         account.invitations.retain(|it| {
             it.device != invitation.device

@@ -21,7 +21,8 @@ pub struct SyncRequest {
     pub lifetime: Option<Duration>,
     /// Invites listed names that are revoked. Without it, a list that lags a dismissal cannot undo the revocation.
     pub allow_reinstatement: bool,
-    /// Protects a run that nobody watches from a truncated list.
+    /// Protects a run that nobody watches from a truncated list. It also limits, to no less than the default, the
+    /// technicians who only lose groups.
     pub max_revocations: Option<usize>,
     /// Protects it from a wrong list or column. It counts the names that gain a group, joiners included.
     pub max_grants: Option<usize>,
@@ -58,13 +59,15 @@ pub struct SyncReply {
 
 #[derive(Default)]
 struct Plan<'a> {
-    joiners: Vec<(TokenRequest<'a>, &'a [GroupId])>,
+    joiners: Vec<(&'a Name, &'a [GroupId])>,
     regrouped: Vec<&'a Invitee>,
     leavers: Vec<Name>,
     /// How many listed technicians are neither revoked nor managed by SCIM.
     active_count: usize,
     /// How many joiners and regrouped technicians gain a group.
     grant_count: usize,
+    /// How many regrouped technicians lose a group, and gain none.
+    loss_count: usize,
     /// Every technician who is not revoked is a joiner.
     is_first_list: bool,
     reply: SyncReply,
@@ -99,6 +102,14 @@ impl Transaction<'_> {
             let message = format!("the file would revoke {count} technicians, and --max-revocations is {limit}");
             return Err(refuse_input(None, message));
         }
+        let max_losses = request.max_revocations.map(|limit| limit.max(compute_default_limit(staff.len())));
+        if let Some(limit) = max_losses.filter(|limit| plan.loss_count > *limit) {
+            let message = format!(
+                "the file would take groups from {} technicians, and the limit is {limit}; --max-revocations raises it",
+                plan.loss_count
+            );
+            return Err(refuse_input(None, message));
+        }
         let max_grants = request.max_grants.filter(|_| !(request.is_first_list_unlimited && plan.is_first_list));
         if let Some(limit) = max_grants.filter(|limit| plan.grant_count > *limit) {
             let message =
@@ -107,14 +118,30 @@ impl Transaction<'_> {
         }
         plan.leavers.iter().try_for_each(|name| self.revoke(name, false))?;
         plan.regrouped.into_iter().try_for_each(|invitee| self.set_groups(invitee))?;
-        for (TokenRequest { name, .. }, groups) in &plan.joiners {
+        let mut requests = Vec::new();
+        for (name, groups) in plan.joiners {
+            let (kind, is_replacement) = (Kind::Technician, self.is_revoked(name));
             let account = self.get_account(name).filter(|account| account.kind == Kind::Technician);
             let mut account = account.cloned().unwrap_or_else(|| Account::new(Kind::Technician));
+            self.reinstate_account(&mut account);
+            if account.get_subject().is_some() {
+                let group_names = GroupNames::new(&self.contents).get_names(groups);
+                self.record_audit("reinstate", name.as_str(), join_names(&group_names));
+            } else {
+                requests.push(TokenRequest {
+                    name,
+                    kind,
+                    groups: None,
+                    device: None,
+                    is_reissue: false,
+                    is_replacement,
+                });
+            }
             account.set_groups(groups.to_vec(), self.entry.version);
             self.publish_groups(name, &account);
             self.set_account(name, account);
         }
-        let tokens = self.issue_tokens(plan.joiners.into_iter().map(|(request, _)| request).collect(), terms)?;
+        let tokens = self.issue_tokens(requests, terms)?;
         self.marks.staff_version = self.entry.version;
         Ok(SyncReply { is_applied: true, tokens, ..plan.reply })
     }
@@ -125,7 +152,7 @@ impl Transaction<'_> {
         let mut returning_count = 0;
         for (invitee @ Invitee { name, .. }, _, groups) in staff {
             // Two sources would undo each other's changes.
-            if self.get_account(name).is_some_and(|account| account.get_scim_id().is_some()) {
+            if self.resolve_managed_name(name).is_some() {
                 continue;
             }
             let (account, is_revoked) = (self.get_account(name).filter(|it| !it.is_revoked), self.is_revoked(name));
@@ -137,10 +164,7 @@ impl Transaction<'_> {
             let differs = |other: &[GroupId]| other != groups && describe_groups(other) != describe_groups(groups);
             let before = match account.filter(|account| !self.needs_token(account)) {
                 None => {
-                    let (kind, is_replacement) = (Kind::Technician, is_revoked);
-                    let request =
-                        TokenRequest { name, kind, groups: None, device: None, is_reissue: false, is_replacement };
-                    plan.joiners.push((request, groups));
+                    plan.joiners.push((name, groups));
                     returning_count += usize::from(account.is_some());
                     None
                 }
@@ -159,18 +183,19 @@ impl Transaction<'_> {
                 before,
                 Some(describe_groups(groups)),
             ));
-            plan.grant_count += usize::from(groups.iter().any(|id| account.is_none_or(|it| !it.groups.contains(id))));
+            let has_grant = groups.iter().any(|id| account.is_none_or(|it| !it.groups.contains(id)));
+            plan.grant_count += usize::from(has_grant);
+            plan.loss_count += usize::from(!has_grant && account.is_some_and(|it| differs(&it.groups)));
         }
         let listed: HashSet<_> = staff.iter().map(|(invitee, ..)| &invitee.name).collect();
-        let technicians = self
-            .accounts
-            .iter()
-            .filter(|(_, it)| it.get_active_kind() == Some(Kind::Technician) && it.get_scim_id().is_none());
         let mut technician_count = 0;
-        for (name, account) in technicians.inspect(|_| technician_count += 1).filter(|it| !listed.contains(it.0)) {
-            let before = Some(describe_groups(&account.groups));
-            plan.reply.changes.extend(create_change("technician", name.as_str(), before, None));
-            plan.leavers.push(name.clone());
+        for (name, account) in self.accounts.iter().filter(|(_, it)| it.get_active_kind() == Some(Kind::Technician)) {
+            technician_count += 1;
+            if account.get_scim_id().is_none() && !listed.contains(name) {
+                let before = Some(describe_groups(&account.groups));
+                plan.reply.changes.extend(create_change("technician", name.as_str(), before, None));
+                plan.leavers.push(name.clone());
+            }
         }
         plan.is_first_list = technician_count == returning_count;
         plan

@@ -196,7 +196,7 @@ pub struct SyncArgs {
     /// Also invite the names in the file that are revoked
     #[arg(long)]
     pub reinstate: bool,
-    /// Change nothing if more would be revoked [default with --yes: 10, or 5% of the rows if that is more]
+    /// Change nothing if more would be revoked, or would only lose groups [default with --yes: 10, or 5% of the rows if that is more]
     #[arg(long, value_name = "COUNT")]
     pub max_revocations: Option<usize>,
     /// Change nothing if more would gain a group, joiners included [default with --yes: the same, except for the

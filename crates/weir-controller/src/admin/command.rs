@@ -144,7 +144,7 @@ impl AdminRun<'_> {
             }
             AdminCommand::Link { name, subject, none } => {
                 let confirmation = match none {
-                    true => format!("{name} can no longer sign in, unless SCIM has an externalId for that user."),
+                    true => format!("{name} can no longer sign in with that subject."),
                     false => format!("{name} can now sign in."),
                 };
                 (AdminRequest::Link { name, subject }, Some(confirmation))

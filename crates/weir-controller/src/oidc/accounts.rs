@@ -110,14 +110,21 @@ impl Transaction<'_> {
         if let Some(subject) = &subject {
             if !(1..=255).contains(&subject.id.len()) || subject.id.contains(char::is_control) {
                 return Err(refuse_input(None, "expected a subject of 1 to 255 printable characters"));
-            } else if let Some(other) = self.find_linked_name(subject).filter(|other| other != name) {
-                return Err(refuse_input(None, format!("that subject belongs to {other:?}")));
+            } else if let Some(other) = self.find_linked_name(subject).filter(|other| *other != name) {
+                let message = format!("that subject belongs to {other:?}; `weir admin link {other} --none` frees it");
+                return Err(refuse_input(None, message));
+            } else if let Some(message) = self.find_user_name_conflict(name) {
+                return Err(refuse_input(None, message));
             }
         }
-        let account = match subject {
-            Some(_) if self.is_name_free(name) => Account::new(Kind::Technician),
+        let account = match (&subject, self.get_account(name)) {
+            (Some(_), _) if self.is_name_free(name) => Account::new(Kind::Technician),
+            (None, Some(account)) if account.get_subject().is_some() => account.clone(),
             _ => self.require_technician(name, None)?,
         };
+        if let Some(message) = self.find_scim_link_conflict(name, &account, subject.as_ref()) {
+            return Err(refuse_input(None, message));
+        }
         self.record_audit(
             if id.is_some() { "link" } else { "unlink" },
             name.as_str(),
@@ -139,32 +146,30 @@ impl Transaction<'_> {
         self.set_account(name, account);
     }
 
-    /// Returns whether no account, node or revocation has `name`.
+    /// Returns whether no account, node, revocation or SCIM user has `name`.
     pub fn is_name_free(&self, name: &Name) -> bool {
         self.get_account(name).is_none()
             && !self.is_revoked(name)
+            && self.resolve_managed_name(name).is_none()
             && Kind::find_in_topology(&self.contents, name.as_str()).is_none()
     }
 
-    fn find_linked_name(&self, subject: &Subject) -> Option<Name> {
-        let linked = self.new_subjects.get(subject).or(self.base.subjects.get(subject));
-        // The first login of a SCIM user links its account, so another issuer's subject cannot join it afterwards.
-        linked.cloned().or_else(|| {
-            let id =
-                self.base.scim.find_ids(ResourceKind::User, IndexKey::ExternalId(subject.id.as_str().into())).next()?;
-            let name = self.base.scim.get_resource(ResourceKind::User, id)?.name.clone()?;
-            self.get_account(&name)
-                .filter(|it| it.get_scim_id() == Some(id) && (it.get_subject().is_none() || it.is_revoked))
-                .map(|_| name)
-        })
+    fn find_linked_name(&self, subject: &Subject) -> Option<&Name> {
+        let find_user = || self.find_managed_name(IndexKey::ExternalId(subject.id.as_str().into()));
+        self.find_subject_holder(subject).or_else(find_user)
     }
 
     fn find_or_create_account(&self, admission: &Admission) -> Result<(Name, Account), Refusal> {
         let Confirmation { subject, groups, .. } = &admission.confirmation;
         if let Some(name) = self.find_linked_name(subject)
-            && let Some(account) = self.get_account(&name)
+            && let Some(account) = self.get_account(name)
         {
-            return Ok((name, account.clone()));
+            // The first login of a SCIM user links its account, so another issuer's subject cannot join it afterwards.
+            if let Some(other) = account.get_subject().filter(|it| *it != subject && !account.is_revoked) {
+                let message = format!("the SCIM user {name} is linked to the subject {other}; ask an admin");
+                return Err(refuse_input(None, message));
+            }
+            return Ok((name.clone(), account.clone()));
         }
         let refuse_login = |cause: &str| {
             refuse_input(

@@ -9,7 +9,7 @@ use weir_enrollment::api::Refusal;
 
 use super::{failure::Failure, patch::Edit};
 use crate::{
-    account::{Account, Kind, Subject, UNKNOWN_GROUPS, convert_to_name, find_free_name, list_changed_names},
+    account::{Account, Kind, UNKNOWN_GROUPS, convert_to_name, find_free_name, list_changed_names},
     entry::Removals,
     identities::{GroupNames, join_names},
     scim_resources::{IndexKey, Resource, ResourceKind},
@@ -149,20 +149,34 @@ impl Transaction<'_> {
             (None, Some(attributes)) => self.select_account(attributes)?,
             (None, None) => return Ok((None, false)),
         };
-        account.provider.get_or_insert_default().scim_id = Some(id);
+        let old_attributes = previous.map(Resource::parse_attributes).unwrap_or_default();
+        if let Some((other, has_subject)) = attributes.and_then(|it| self.find_duplicate(&name, it, &old_attributes)) {
+            let (attribute, command) = if has_subject {
+                ("externalId", format!("link {other} --none"))
+            } else {
+                ("userName", format!("revoke {other}"))
+            };
+            return Err(Failure::create_conflict(format!(
+                "the user's technician is {name}, and its {attribute} belongs to the technician {other}; if {other} is \
+                 not needed, run `weir admin {command}`"
+            )));
+        }
+        let link = account.provider.get_or_insert_default();
+        link.scim_id = Some(id);
+        link.subject.take_if(|subject| subject.issuer.is_empty());
         // A token from before the takeover must not replace the groups when it is used.
         account.invitations.iter_mut().for_each(|invitation| invitation.groups = None);
         let is_revoked_by_admin = account.is_revoked && !account.is_deactivated();
         account.is_revoked &= is_revoked_by_admin || !is_active;
-        let old_attributes = previous.map(Resource::parse_attributes).unwrap_or_default();
         let external_id = attributes.unwrap_or(&old_attributes)["externalId"].as_str();
-        // A revoked account keeps its subject, which could otherwise create another account by signing in.
+        // A revoked account keeps its subject until its reinstatement, so that no login creates another account.
         let has_new_subject = previous.is_some()
             && old_attributes["externalId"].as_str() != external_id
             && account.get_subject().is_some_and(|subject| Some(&*subject.id) != external_id)
             && !is_revoked_by_admin;
         if attributes.is_none() && account.get_subject().is_none() {
-            let subject = self.create_subject(external_id).filter(|it| !self.base.subjects.contains_key(it));
+            let subject =
+                external_id.map(|id| self.create_subject(id)).filter(|it| self.find_subject_holder(it).is_none());
             account.provider.get_or_insert_default().subject = subject.map(Arc::new);
         }
         if has_new_subject {
@@ -174,6 +188,13 @@ impl Transaction<'_> {
         // A new name has no credential, so an import's inactive users stay out of the directory.
         if is_deactivated && self.base.get_account(&name).is_some() {
             self.revoke(&name, false)?;
+        }
+        // A merge or an earlier release can leave the user's subject with another technician.
+        let holder =
+            external_id.filter(|_| !is_active).and_then(|id| self.find_subject_holder(&self.create_subject(id)));
+        let is_current = |account: &Account| !account.is_revoked && account.get_scim_id().is_none();
+        if let Some(other) = holder.filter(|it| self.get_account(it).is_some_and(is_current)).cloned() {
+            self.revoke(&other, false)?;
         }
         if is_deactivated || attributes.is_none() {
             let version = self.entry.version;
@@ -199,8 +220,18 @@ impl Transaction<'_> {
         Arc::make_mut(self.accounts.get_mut(name).expect("this write has stored the account"))
     }
 
-    fn create_subject(&self, external_id: Option<&str>) -> Option<Subject> {
-        Some(Subject { id: external_id?.into(), issuer: self.config.oidc.as_ref()?.issuer.clone() })
+    /// Returns a technician besides `name` whom the user with `attributes` could sign in as or be listed as, and whether
+    /// it has the user's subject. A deactivation would not revoke it.
+    fn find_duplicate(&self, name: &Name, attributes: &Value, previous: &Value) -> Option<(Name, bool)> {
+        let get_new_text = |key| attributes[key].as_str().filter(|_| attributes[key] != previous[key]);
+        let holder = get_new_text("externalId").and_then(|id| self.find_subject_holder(&self.create_subject(id)));
+        let is_unmanaged = |other: &Name| {
+            self.get_account(other)
+                .is_some_and(|it| it.get_active_kind() == Some(Kind::Technician) && it.get_scim_id().is_none())
+        };
+        let namesake = get_new_text("userName").and_then(|text| text.trim().parse().ok()).filter(is_unmanaged);
+        let duplicates = [holder.map(|other| (other.clone(), true)), namesake.map(|other| (other, false))];
+        duplicates.into_iter().flatten().find(|(other, _)| other != name)
     }
 
     fn find_user_account(&self, id: u64) -> Option<(Name, Account)> {
@@ -215,14 +246,16 @@ impl Transaction<'_> {
             let account = self.get_account(name).filter(|it| it.kind == Kind::Technician && it.get_scim_id().is_none());
             account.map(|account| (name.clone(), account.clone()))
         };
-        let subject = self.create_subject(attributes["externalId"].as_str());
-        if let Some(found) = subject.and_then(|subject| find_unmanaged(self.base.subjects.get(&subject)?)) {
+        let subject = attributes["externalId"].as_str().map(|id| self.create_subject(id));
+        if let Some(found) = subject.as_ref().and_then(|subject| find_unmanaged(self.find_subject_holder(subject)?)) {
             return Ok(found);
         }
         let user_name = attributes["userName"].as_str().unwrap_or_default().trim();
         let exact_name = user_name.parse::<Name>().ok();
         // The name of a deleted user does not pass to another subject.
-        let is_available = |(_, it): &(Name, Account)| !it.is_deactivated() || it.get_subject().is_none();
+        let is_available = |(_, it): &(Name, Account)| {
+            !it.is_revoked || (it.get_subject().is_none() && (subject.is_none() || !it.is_deactivated()))
+        };
         match exact_name.as_ref().and_then(find_unmanaged).filter(is_available) {
             Some((name, account)) if account.get_subject().is_some() => Err(Failure::create_conflict(format!(
                 "the technician {name} signs in with a subject that differs from externalId; map externalId to the \

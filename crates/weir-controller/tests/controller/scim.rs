@@ -13,22 +13,22 @@ use crate::{
 
 const USER_SCHEMA: &str = "urn:ietf:params:scim:schemas:core:2.0:User";
 
-struct Scim {
-    api: Api,
+pub struct Scim {
+    pub api: Api,
     token: String,
 }
 
 impl Scim {
-    async fn start(provider: Option<&Provider>) -> Self {
+    pub async fn start(provider: Option<&Provider>) -> Self {
         Self::start_with(provider.map(Provider::create_config)).await
     }
 
-    async fn start_with(oidc: Option<OidcConfig>) -> Self {
+    pub async fn start_with(oidc: Option<OidcConfig>) -> Self {
         let api = Api::start_with(oidc).await;
         Self { token: api.add_token("provider --role scim").await, api }
     }
 
-    async fn send_request(&self, line: &str, body: Value) -> (u16, Value) {
+    pub async fn send_request(&self, line: &str, body: Value) -> (u16, Value) {
         self.api.send_request_below("/scim/v2/", &self.token, line, body).await
     }
 
@@ -39,7 +39,7 @@ impl Scim {
     }
 
     /// Returns the resource's path.
-    async fn create_resource(&self, endpoint: &str, body: Value) -> String {
+    pub async fn create_resource(&self, endpoint: &str, body: Value) -> String {
         format!("{endpoint}/{}", self.require_success(&format!("POST {endpoint}"), body).await["id"].as_str().unwrap())
     }
 
@@ -47,11 +47,11 @@ impl Scim {
         self.create_resource("Users", json!({ "userName": name, "externalId": format!("id-{name}") })).await
     }
 
-    async fn create_group(&self, name: &str, users: &[String]) -> String {
+    pub async fn create_group(&self, name: &str, users: &[String]) -> String {
         self.create_resource("Groups", json!({ "displayName": name, "members": format_members(users) })).await
     }
 
-    async fn patch_resource(&self, path: &str, operations: Value) -> (u16, Value) {
+    pub async fn patch_resource(&self, path: &str, operations: Value) -> (u16, Value) {
         let operations = if operations.is_array() { operations } else { json!([operations]) };
         self.send_request(&format!("PATCH {path}"), json!({ "Operations": operations })).await
     }
@@ -73,11 +73,11 @@ fn get_id(path: &str) -> &str {
     path.split_once('/').unwrap().1
 }
 
-fn format_members(users: &[String]) -> Value {
+pub fn format_members(users: &[String]) -> Value {
     users.iter().map(|path| json!({ "$ref": null, "value": get_id(path) })).collect()
 }
 
-fn create_activation(is_active: bool) -> Value {
+pub fn create_activation(is_active: bool) -> Value {
     json!({ "op": "replace", "value": { "active": is_active } })
 }
 

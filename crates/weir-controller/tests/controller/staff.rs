@@ -191,7 +191,7 @@ async fn unattended_run_grants_groups_to_a_limited_number_of_technicians() {
 
     sync_rows(&network, &create_rows(11, "field ops"), "--yes --max-grants 11").await.unwrap();
     // The withdrawal of `ops` is no grant, so only the 10 joiners count.
-    sync_rows(&network, &create_rows(21, "field"), "--yes --lifetime 1s").await.unwrap();
+    sync_rows(&network, &create_rows(21, "field"), "--yes --lifetime 1s --max-revocations 11").await.unwrap();
     wait_until("the tokens expire", async || network.get_state("user-20").await == "token-expired").await;
     let reply = sync_rows(&network, &create_rows(21, "field"), "--yes --max-grants 0").await.unwrap();
     assert_eq!(reply["tokens"].as_array().unwrap().len(), 10);
@@ -241,4 +241,15 @@ async fn list_without_an_active_row_revokes_nobody() {
     network.run_admin("revoke --force leaver").await.unwrap();
     assert!(sync_rows(&network, "leaver,field", "--yes").await.unwrap_err().contains("no active technician"));
     assert_eq!(network.get_state("ada").await, "enrolled");
+}
+
+#[tokio::test]
+async fn unattended_sync_bounds_the_technicians_who_lose_groups() {
+    let network = Network::start().await;
+    let format_rows =
+        |groups: &str| "ada,field\n".to_owned() + &String::from_iter((0..11).map(|it| format!("user-{it},{groups}\n")));
+    sync_rows(&network, &format_rows("field"), "--yes").await.unwrap();
+    sync_rows(&network, &format_rows("ops"), "--yes --max-grants 11").await.unwrap();
+    assert!(sync_rows(&network, &format_rows(""), "--yes").await.unwrap_err().contains("take groups from 11"));
+    sync_rows(&network, &format_rows(""), "--yes --max-revocations 11").await.unwrap();
 }
