@@ -1,4 +1,4 @@
-//! The input is a file of a connector's spool without its checksum, which is the body that the controller receives.
+//! The input is a file of a connector's spool, which is the body that the controller receives.
 
 use weir_directory::{
     Name,

@@ -362,7 +362,7 @@ impl Caller<'_> {
         }
         let uri = request.uri().clone();
         let request: PollRequest = read_body(request, MAX_AUTHENTICATED_REQUEST_SIZE).await?;
-        let request = request.with_query(uri.query()).ok_or_else(|| refuse_input(None, "the query is malformed"))?;
+        let request = request.with_query(uri.query())?;
         let answer_poll = |request| self.controller.answer_poll(&signed.credential, request);
         self.controller.poll_contacts.track_poll(&signed.credential, request, answer_poll).await
     }
@@ -382,7 +382,9 @@ impl Caller<'_> {
         if signed.credential.role != Role::Connector {
             return Err(AdmissionError::WrongRole.into());
         }
-        self.controller.save_access_batch(&signed.credential, read_body(request, MAX_REPORT_SIZE).await?).await
+        let coverage = weir_enrollment::api::parse_query(request.uri().query())?;
+        let batch = weir_directory::access::AccessBatch { coverage, ..read_body(request, MAX_REPORT_SIZE).await? };
+        self.controller.save_access_batch(&signed.credential, batch).await
     }
 
     async fn handle_admin(&self, request: Request) -> Result<AdminResponse, Error> {

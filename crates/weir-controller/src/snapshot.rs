@@ -40,10 +40,19 @@ pub(crate) struct Snapshot {
     /// The account that each user of the identity provider signs in to.
     pub subjects: OrdMap<Arc<Subject>, Name>,
     pub scim: Resources,
+    /// Oldest first. The access record must cover them.
+    pub connector_periods: OrdMap<Name, Vec<EnrollmentPeriod>>,
     pub recovery: Option<Arc<Recovery>>,
     pub blocks: Vector<BlockSummary>,
     /// The version and issue time of `directory`, of the recent ones, and of the one before those.
     pub history: Vec<(u64, UnixSeconds)>,
+}
+
+/// In milliseconds since the Unix epoch.
+#[derive(Clone, Copy)]
+pub(crate) struct EnrollmentPeriod {
+    pub enrolled_at: u64,
+    pub revoked_at: Option<u64>,
 }
 
 /// The numbers are those after the last complete entry, except for `total_size`.
@@ -71,6 +80,7 @@ impl Snapshot {
             grant_expiries: OrdSet::new(),
             subjects: OrdMap::new(),
             scim: Resources::default(),
+            connector_periods: OrdMap::new(),
             recovery: None,
             blocks: Vector::new(),
             history: Vec::new(),
@@ -152,6 +162,19 @@ impl Snapshot {
         if self.blocks.is_empty() { Self::create_empty(key_file) } else { self.clone() }
     }
 
+    fn update_connector_periods(&mut self, name: &Name, account: Option<&Account>, version: u64) {
+        let device = account.filter(|it| it.kind == crate::account::Kind::Connector).and_then(|it| it.devices.first());
+        let is_enrolled =
+            self.connector_periods.get(name).and_then(|it| it.last()).is_some_and(|it| it.revoked_at.is_none());
+        if device.is_some() != is_enrolled {
+            let periods = self.connector_periods.entry(name.clone()).or_default();
+            match device {
+                Some(device) => periods.push(EnrollmentPeriod { enrolled_at: device.generation, revoked_at: None }),
+                None => periods.last_mut().into_iter().for_each(|period| period.revoked_at = Some(version)),
+            }
+        }
+    }
+
     fn apply_entry(&mut self, entry: &LogEntry) -> Result<(), Error> {
         for update in &entry.directory {
             let (current, root) = (Some(&self.directory).filter(|it| it.version() > 0), self.authority.chain().root());
@@ -177,6 +200,7 @@ impl Snapshot {
             }
             self.subjects.extend(subject.map(|subject| (subject, name.clone())));
             self.scim.update_memberships(previous.as_deref(), account.as_deref());
+            self.update_connector_periods(name, account.as_deref(), entry.version);
             for grant in previous.iter().flat_map(|it| &it.grants) {
                 self.grant_expiries.remove(&(grant.expires_at, name.clone()));
             }

@@ -71,6 +71,17 @@ pub struct AccessBatch {
     pub complete_until: UnixMilliseconds,
     /// The process has stopped, and records nothing more.
     pub is_final: bool,
+    /// It travels in the URL's query and in the name of a spool file, because version 0.3.0 refuses a longer batch. That
+    /// version sends none.
+    #[serde(skip)]
+    pub coverage: Option<Coverage>,
+}
+
+/// Since when no process of a connector other than the batch's has served.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Coverage {
+    SinceEnrollment,
+    Since(UnixMilliseconds),
 }
 
 impl AccessBatch {

@@ -168,18 +168,13 @@ pub struct PollRequest {
 impl PollRequest {
     /// Returns [`POLL_PATH`] with a query that holds [`HeldLog::details`].
     pub fn format_target(&self) -> String {
-        match self.log.and_then(|log| log.details) {
-            Some(details) => format!("{POLL_PATH}?{}", BASE64URL_NOPAD.encode(&weir_directory::encode(&details))),
-            None => POLL_PATH.into(),
-        }
+        format_target(POLL_PATH, self.log.and_then(|log| log.details))
     }
 
-    /// Adds what [`Self::format_target`] has put into `query`. Returns `None` if that is malformed.
-    pub fn with_query(mut self, query: Option<&str>) -> Option<Self> {
-        if let Some((log, query)) = self.log.as_mut().zip(query) {
-            log.details = Some(weir_directory::decode_prefix(&BASE64URL_NOPAD.decode(query.as_bytes()).ok()?)?);
-        }
-        Some(self)
+    /// Adds what [`Self::format_target`] has put into `query`.
+    pub fn with_query(self, query: Option<&str>) -> Result<Self, Refusal> {
+        let details = parse_query(query)?;
+        Ok(Self { log: self.log.map(|log| HeldLog { details, ..log }), ..self })
     }
 }
 
@@ -323,6 +318,17 @@ impl Refusal {
 pub fn has_heartbeats(path: &str) -> bool {
     [ENROLL_PATH, RENEW_PATH, FETCH_PATH, ENDORSE_PATH, LOGIN_SETTINGS_PATH, DEVICE_AUTHORIZATION_PATH, LOGIN_PATH]
         .contains(&path)
+}
+
+/// Returns `path` with `value` as its query. A controller that does not know the value ignores it.
+pub fn format_target(path: &str, value: Option<impl Serialize>) -> String {
+    value.map_or(path.into(), |value| format!("{path}?{}", BASE64URL_NOPAD.encode(&weir_directory::encode(&value))))
+}
+
+/// Returns the value of [`format_target`]. A later release may append fields to it.
+pub fn parse_query<T: DeserializeOwned>(query: Option<&str>) -> Result<Option<T>, Refusal> {
+    let parse_value = |query: &str| weir_directory::decode_prefix(&BASE64URL_NOPAD.decode(query.as_bytes()).ok()?);
+    query.map(|it| parse_value(it).ok_or(Refusal::InvalidRequest("the URL's query is malformed".into()))).transpose()
 }
 
 /// Binds an ID token to the keys that it enrolls, so that any replica can check it without a stored state.

@@ -5,7 +5,7 @@ use weir_transport::Dialer;
 
 use crate::{
     Client, Error,
-    api::{ACCESS_PATH, REPORT_INTERVAL, REPORT_PATH, ReportRequest},
+    api::{ACCESS_PATH, REPORT_INTERVAL, REPORT_PATH, ReportRequest, format_target},
 };
 
 /// Longer than the controller works on a batch, so that the next replica does not wait for its locks.
@@ -27,5 +27,7 @@ pub async fn send_access_batch(
     directory: Option<&Directory>,
     batch: &AccessBatch,
 ) -> Result<(), Error> {
-    Client::for_node(dialer, identity, directory).send_request(ACCESS_PATH, batch, ACCESS_TIMEOUT).await
+    Client::for_node(dialer, identity, directory)
+        .send_request(&format_target(ACCESS_PATH, batch.coverage), batch, ACCESS_TIMEOUT)
+        .await
 }

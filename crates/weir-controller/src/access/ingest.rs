@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use sqlx::{AnyConnection, AssertSqlSafe, Connection};
 use weir_directory::{
     AdmissionError, Credential, Name, Role,
-    access::{AccessBatch, AccessEntry, AccessEvent, StreamAccess},
+    access::{AccessBatch, AccessEntry, AccessEvent, Coverage, StreamAccess},
     diagnosis::ClientReport,
     encode,
 };
@@ -38,13 +38,19 @@ const UPSERT_REPORTS: [&str; 2] = [
 
 impl Controller {
     /// `credential` has a valid signature and is not revoked, and the caller holds its key.
-    pub(crate) async fn save_access_batch(&self, credential: &Credential, batch: AccessBatch) -> Result<(), Error> {
-        let directory = &self.get_snapshot().directory;
-        let entry = directory.contents().connectors.get(credential.name.as_str());
+    pub(crate) async fn save_access_batch(&self, credential: &Credential, mut batch: AccessBatch) -> Result<(), Error> {
+        let snapshot = self.get_snapshot();
+        let entry = snapshot.contents().connectors.get(credential.name.as_str());
         let Some(entry) = entry.filter(|it| credential.role == Role::Connector && it.keys == Some(credential.keys))
         else {
             return Err(AdmissionError::NotListed.into());
         };
+        if batch.coverage == Some(Coverage::SinceEnrollment) {
+            // A release without the log kept no record, and leaves no sign of its processes.
+            let is_imported = credential.generation < snapshot.marks.import.version;
+            batch.coverage =
+                Some(Coverage::Since(if is_imported { batch.process / 1000 } else { credential.generation }));
+        }
         let _write_lock = self.access.write_lock.lock().await;
         let mut connection = self.access.acquire_connection(&self.database).await?;
         self.access.track_failure(save_batch(&mut connection, &credential.name, &entry.site, &batch).await)
@@ -154,17 +160,25 @@ async fn advance_source(connection: &mut AnyConnection, connector: &Name, batch:
     let source = query.bind(to_column(batch.process / 1000)).fetch_one(&mut *connection).await?;
     let stored_sequence = get_unsigned(&source, "end_sequence")? as i64;
     let stored_until = get_unsigned(&source, "complete_until")? as i64;
+    if let Some(Coverage::Since(time)) = batch.coverage {
+        let query = create_query("INSERT INTO access_coverage VALUES ($1, $2, $3) ON CONFLICT DO NOTHING");
+        query.bind(to_column(time)).execute(&mut *connection).await?;
+    }
     if first_sequence > stored_sequence {
         let resumed_at = batch.entries.first().map_or(batch.complete_until, |entry| entry.recorded_at);
         let query = create_query("INSERT INTO access_gaps VALUES ($1, $2, $3, $4, $5, $6) ON CONFLICT DO NOTHING");
         let query = query.bind(stored_sequence).bind(first_sequence).bind(stored_until).bind(to_column(resumed_at));
         query.execute(&mut *connection).await?;
     } else if first_sequence < stored_sequence {
-        let query = create_query(
+        // A late file arrives in several requests, each of which fills the start of its gap.
+        for statement in [
             "DELETE FROM access_gaps \
              WHERE connector = $1 AND process = $2 AND first_sequence >= $3 AND end_sequence <= $4",
-        );
-        query.bind(first_sequence).bind(end_sequence).execute(&mut *connection).await?;
+            "UPDATE access_gaps SET first_sequence = $4 \
+             WHERE connector = $1 AND process = $2 AND first_sequence >= $3 AND first_sequence < $4",
+        ] {
+            create_query(statement).bind(first_sequence).bind(end_sequence).execute(&mut *connection).await?;
+        }
     }
     let query = create_query(
         "UPDATE access_sources SET end_sequence = $3, complete_until = $4, is_final = is_final | $5 \

@@ -1,5 +1,6 @@
 //! The network's access record: who reached what, and what clients have reported for the help desk.
 
+mod coverage;
 mod ingest;
 mod query;
 mod retention;

@@ -1,35 +1,40 @@
 //! Lists the access record, with the periods for which it is incomplete.
 
-use std::{cmp::Reverse, collections::BTreeMap};
+use std::{cmp::Reverse, sync::Arc};
 
 use serde::{Deserialize, Serialize};
-use sqlx::{AnyConnection, AssertSqlSafe, Row, any::AnyRow};
-use weir_directory::{
-    Directory, Name,
-    access::{AccessBatch, UnixMilliseconds},
-};
+use sqlx::{AnyConnection, AssertSqlSafe, Row};
+use weir_directory::{Name, access::UnixMilliseconds};
 
-use super::{get_unix_milliseconds, to_column};
+use super::{coverage::Histories, get_unix_milliseconds, to_column};
 use crate::{
+    account::Kind,
     controller::Controller,
-    database::get_unsigned,
+    database::Query,
     error::{Error, refuse_input},
+    snapshot::Snapshot,
 };
 
 /// Of one reply.
 pub const MAX_ROW_COUNT: u32 = 1_000_000;
-/// A running connector whose newest batch is older than this has entries outstanding.
-const MAX_DELIVERY_DELAY_MS: u64 = 2 * AccessBatch::MAX_INTERVAL_MS;
+/// These three are as in the index `access_records_by_end`.
+const LONG_DURATION_MS: u64 = 10_000;
+const IS_LONG: &str = "(outcome = 'open' OR duration_ms >= 10000)";
+const LATEST_END: &str = "(CASE WHEN outcome = 'open' THEN 140737488355328 ELSE started_at + duration_ms END)";
+const MAX_SUGGESTION_COUNT: usize = 10;
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct AccessFilter {
     pub user: Option<Name>,
     pub service: Option<Name>,
-    /// Selects the streams that started in `since..until`.
+    /// Selects the streams that were open at any time in `since..until`.
     pub since: UnixMilliseconds,
     pub until: Option<UnixMilliseconds>,
     /// The newest streams are returned.
     pub limit: u32,
+    /// Leaves out the streams that started earlier, for a page of the console.
+    #[serde(skip)]
+    pub min_start: UnixMilliseconds,
 }
 
 /// A stream, or a period in which a connector's streams may be missing.
@@ -52,16 +57,6 @@ pub struct AccessRow {
     pub missing_entry_count: Option<u64>,
 }
 
-#[derive(Clone)]
-struct Source {
-    process: u64,
-    complete_until: UnixMilliseconds,
-    is_final: bool,
-}
-
-/// By connector, in the order of their starts.
-type Sources = BTreeMap<String, Vec<Source>>;
-
 impl Controller {
     /// Returns the rows in the order of their starts, and whether the limit has left out older ones.
     pub(crate) async fn list_accesses(&self, mut filter: AccessFilter) -> Result<(Vec<AccessRow>, bool), Error> {
@@ -69,89 +64,161 @@ impl Controller {
             let message = format!("the limit is {}; expected 1 to {MAX_ROW_COUNT}", filter.limit);
             return Err(refuse_input(None, message).into());
         }
-        filter.since = filter.since.max(self.get_retention_start());
+        filter.min_start = filter.min_start.max(self.get_retention_start());
         let _query_slot = self.access.query_slots.acquire().await;
-        let mut connection = self.access.acquire_connection(&self.database).await?;
-        self.access.track_failure(load_rows(&mut connection, &self.get_snapshot().directory, filter).await)
+        let (mut connection, snapshot) = (self.access.acquire_connection(&self.database).await?, self.get_snapshot());
+        if let Some(message) =
+            self.access.track_failure(find_unknown_name(&mut connection, &snapshot, &filter).await)?
+        {
+            return Err(refuse_input(None, message).into());
+        }
+        self.access.track_failure(load_rows(&mut connection, &snapshot, filter).await)
     }
+}
+
+/// Describes a name in `filter` that neither the network nor the record has, for which no rows would mean "nobody".
+async fn find_unknown_name(
+    connection: &mut AnyConnection,
+    snapshot: &Snapshot,
+    filter: &AccessFilter,
+) -> Result<Option<String>, Error> {
+    let mut is_unrecorded = async |statement: &'static str, name: &Name| {
+        Ok::<_, Error>(sqlx::query(statement).bind(name.as_str()).fetch_optional(&mut *connection).await?.is_none())
+    };
+    let format_message = |kind: &str, name: &Name, similar: Vec<&str>| {
+        let message = format!("no {kind} is named {name}, and the record has no stream of that name");
+        let similar = similar[..similar.len().min(MAX_SUGGESTION_COUNT)].join(", ");
+        Some(if similar.is_empty() { message } else { format!("{message}; did you mean {similar}?") })
+    };
+    let technicians = || snapshot.accounts.iter().filter(|(_, it)| it.kind == Kind::Technician);
+    if let Some(name) = &filter.user
+        && snapshot.get_account(name).is_none_or(|it| it.kind != Kind::Technician)
+        && is_unrecorded("SELECT 1 FROM access_records WHERE user_name = $1 LIMIT 1", name).await?
+    {
+        let similar = technicians().map(|(it, _)| it.as_str()).filter(|it| it.contains(name.as_str()));
+        return Ok(format_message("technician", name, similar.collect()));
+    }
+    let services = &snapshot.contents().services;
+    if let Some(name) = filter.service.as_ref().filter(|name| services.get(name.as_str()).is_none())
+        && is_unrecorded("SELECT 1 FROM access_records WHERE service = $1 LIMIT 1", name).await?
+    {
+        let label = name.as_str().strip_suffix(".weir").unwrap_or(name.as_str());
+        let owners: Vec<_> = snapshot.directory.match_host(name.as_str()).map(|(it, _)| it).collect();
+        let similar = services.iter().map(|(it, _)| it).filter(|it| it.as_str().contains(label) || owners.contains(it));
+        return Ok(format_message("service", name, similar.map(Name::as_str).collect()));
+    }
+    Ok(None)
 }
 
 async fn load_rows(
     connection: &mut AnyConnection,
-    directory: &Directory,
+    snapshot: &Snapshot,
     filter: AccessFilter,
 ) -> Result<(Vec<AccessRow>, bool), Error> {
-    let sources = load_sources(connection).await?;
-    let mut rows = load_streams(connection, &sources, &filter).await?;
-    let is_truncated = rows.len() > filter.limit as usize;
-    rows.truncate(filter.limit as usize);
-    rows.reverse();
-    let since = rows.first().filter(|_| is_truncated).map_or(filter.since, |oldest| oldest.started_at_ms);
-    let mut gaps = find_silences(&sources, directory);
-    for row in sqlx::query("SELECT * FROM access_gaps").fetch_all(connection).await? {
-        let (connector, count) =
-            (get_text(&row, "connector")?, get_unsigned(&row, "end_sequence")? - get_unsigned(&row, "first_sequence")?);
-        let reason = if connector.is_some() { "entries_lost" } else { "record_limit" };
-        let gap =
-            create_gap(connector, reason, get_unsigned(&row, "started_at")?, Some(get_unsigned(&row, "ended_at")?));
-        gaps.push(AccessRow { missing_entry_count: (count > 0).then_some(count), ..gap });
+    let histories = Arc::new(Histories::load(connection, snapshot, get_unix_milliseconds()).await?);
+    let (limit, until) = (filter.limit as usize, filter.until.unwrap_or(u64::MAX));
+    let selection = Selection { filter: &filter, histories: &histories };
+    let long_until = filter.since.saturating_sub(LONG_DURATION_MS).max(filter.min_start);
+    let mut rows =
+        selection.load_streams(connection, filter.since.max(filter.min_start)..until, false, limit + 1).await?;
+    // Those that started earlier may have no recorded end, so the database cannot tell how many are in the period.
+    for (starts, is_long) in
+        [(long_until..filter.since.min(until), false), (filter.min_start..long_until.min(until), true)]
+    {
+        if rows.len() <= limit && !starts.is_empty() {
+            rows.extend(selection.load_streams(connection, starts, is_long, i32::MAX as usize).await?);
+        }
     }
-    gaps.retain(|gap| {
-        gap.ended_at_ms.is_none_or(|end| end >= since) && filter.until.is_none_or(|until| gap.started_at_ms < until)
-    });
-    rows.extend(gaps);
+    let is_truncated = rows.len() > limit;
+    rows.truncate(limit);
+    rows.reverse();
+    let oldest_start = rows.first().filter(|_| is_truncated).map_or(0, |oldest| oldest.started_at_ms);
+    let since = filter.since.max(filter.min_start).max(oldest_start);
+    rows.extend(
+        histories.list_gaps().filter(|gap| gap.ended_at_ms.is_none_or(|end| end >= since) && gap.started_at_ms < until),
+    );
     rows.sort_by_key(|row| row.started_at_ms);
     Ok((rows, is_truncated))
 }
 
-/// Returns up to one row more than the limit, newest first.
-async fn load_streams(
-    connection: &mut AnyConnection,
-    sources: &Sources,
-    filter: &AccessFilter,
-) -> Result<Vec<AccessRow>, Error> {
-    let condition = match (&filter.user, &filter.service) {
-        // SQLite has no statistics here. Most users have fewer rows than a service, so `+` rules out the service's index.
-        (Some(_), Some(_)) if connection.backend_name() == "SQLite" => "AND user_name = $4 AND +service = $5",
-        (Some(_), Some(_)) => "AND user_name = $4 AND service = $5",
-        (Some(_), None) => "AND user_name = $4",
-        (None, Some(_)) => "AND service = $4",
-        (None, None) => "",
-    };
-    // The driver costs more for each row than the database does, so the result is one text with a line for
-    // each stream. No name or destination has a tab or a line feed.
-    let statement = format!(
-        "SELECT COALESCE(string_agg(line, '\n'), '') FROM (SELECT concat_ws('\t', started_at, duration_ms, user_name, \
-         device, service, destination, connector, process, outcome, reason, uploaded_bytes, downloaded_bytes, \
-         session_id, stream_index) AS line FROM access_records WHERE started_at >= $1 AND started_at < $2 {condition} \
-         ORDER BY started_at DESC LIMIT $3) AS streams"
-    );
-    let query = sqlx::query(AssertSqlSafe(statement)).bind(to_column(filter.since));
-    let query = query.bind(filter.until.map_or(i64::MAX, to_column)).bind(i64::from(filter.limit) + 1);
-    let query = filter.user.iter().chain(&filter.service).fold(query, |query, name| query.bind(name.as_str()));
-    let (result, sources) = (query.fetch_one(connection).await?, sources.clone());
-    let parse_streams = move || {
-        let rows = result.try_get::<&str, _>(0)?.lines().map(|line| parse_stream(line, &sources));
-        let mut rows: Vec<_> = rows.collect::<Option<_>>().ok_or(Error::MalformedRecord("access record"))?;
-        rows.sort_by_key(|row| Reverse(row.started_at_ms));
-        Ok(rows)
-    };
-    tokio::task::spawn_blocking(parse_streams).await.expect("the parser does not panic")
+struct Selection<'a> {
+    filter: &'a AccessFilter,
+    histories: &'a Arc<Histories>,
 }
 
-fn parse_stream(line: &str, sources: &Sources) -> Option<AccessRow> {
+impl Selection<'_> {
+    /// Returns up to `limit` streams that started in `starts` and reach into the filter's period, newest first. With
+    /// `is_long`, it reads only `access_records_by_end`.
+    async fn load_streams(
+        &self,
+        connection: &mut AnyConnection,
+        starts: std::ops::Range<UnixMilliseconds>,
+        is_long: bool,
+        limit: usize,
+    ) -> Result<Vec<AccessRow>, Error> {
+        let AccessFilter { user, service, since, .. } = self.filter;
+        let is_sqlite = connection.backend_name() == "SQLite";
+        let names = match (user, service) {
+            // SQLite has no statistics here. Most users have fewer rows than a service, so `+` rules out the service's index.
+            (Some(_), Some(_)) if is_sqlite => "AND user_name = $5 AND +service = $6",
+            (Some(_), Some(_)) => "AND user_name = $5 AND service = $6",
+            (Some(_), None) => "AND user_name = $5",
+            (None, Some(_)) => "AND service = $5",
+            (None, None) => "",
+        };
+        let selection = if is_long {
+            let index = if is_sqlite { "INDEXED BY access_records_by_end" } else { "" };
+            format!(
+                "{index} WHERE {IS_LONG} AND {LATEST_END} >= $3 AND started_at + 0 >= $1 AND started_at + 0 < $2 {names}"
+            )
+        } else {
+            // `+ 0` keeps the planner from `access_records_by_end`.
+            format!(
+                "WHERE started_at >= $1 AND started_at < $2 AND {LATEST_END} + 0 >= $3 {names} ORDER BY started_at DESC"
+            )
+        };
+        // The driver costs more for each row than the database does, so the result is one text with a line for
+        // each stream. No name or destination has a tab or a line feed.
+        let statement = format!(
+            "SELECT COALESCE(string_agg(line, '\n'), '') FROM (SELECT concat_ws('\t', started_at, duration_ms, \
+             user_name, device, service, destination, connector, process, outcome, reason, uploaded_bytes, \
+             downloaded_bytes, session_id, stream_index) AS line FROM access_records {selection} LIMIT $4) AS streams"
+        );
+        let query: Query<'_> = sqlx::query(AssertSqlSafe(statement));
+        let query = [starts.start, starts.end, *since, limit as u64]
+            .into_iter()
+            .fold(query, |query, it| query.bind(it.min(i64::MAX as u64) as i64));
+        let query = user.iter().chain(service).fold(query, |query, name| query.bind(name.as_str()));
+        let (result, histories, since) = (query.fetch_one(connection).await?, self.histories.clone(), *since);
+        let parse_streams = move || {
+            let mut rows = Vec::new();
+            for line in result.try_get::<&str, _>(0)?.lines() {
+                let (row, latest_end) =
+                    parse_stream(line, &histories).ok_or(Error::MalformedRecord("access record"))?;
+                rows.extend((latest_end.max(row.started_at_ms) >= since).then_some(row));
+            }
+            rows.sort_by_key(|row| Reverse(row.started_at_ms));
+            Ok(rows)
+        };
+        tokio::task::spawn_blocking(parse_streams).await.expect("the parser does not panic")
+    }
+}
+
+/// Also returns a time by which the stream has ended.
+fn parse_stream(line: &str, histories: &Histories) -> Option<(AccessRow, UnixMilliseconds)> {
     let mut fields = line.split('\t');
     let [started_at, duration, user, device, service, destination, connector, process, outcome, reason, numbers @ ..] =
         std::array::from_fn::<_, 14, _>(|_| fields.next().unwrap_or_default());
     let parse_number = |text: &str| text.parse::<i64>().ok().map(|value| value as u64);
     let [uploaded_bytes, downloaded_bytes, session_id, stream_index] = numbers.map(parse_number);
-    let (started_at_ms, has_ended) = (started_at.parse::<u64>().ok()?, outcome != "open");
-    let newest_source = sources.get(connector).and_then(|sources| sources.last()).filter(|it| !it.is_final);
-    let is_end_unrecorded = !has_ended && newest_source.map(|source| source.process) != Some(parse_number(process)?);
+    let (started_at_ms, has_ended, process) =
+        (started_at.parse::<u64>().ok()?, outcome != "open", parse_number(process)?);
+    let is_end_unrecorded = !has_ended && !histories.is_open(connector, process, started_at_ms);
+    let ended_at_ms = has_ended.then_some(to_column(started_at_ms.saturating_add(parse_number(duration)?)) as u64);
     let convert_text = |text: &str| (!text.is_empty()).then(|| text.into());
-    fields.next().is_none().then_some(AccessRow {
+    let row = AccessRow {
         started_at_ms,
-        ended_at_ms: has_ended.then_some(to_column(started_at_ms.saturating_add(parse_number(duration)?)) as u64),
+        ended_at_ms,
         user: convert_text(user),
         device: convert_text(device),
         service: convert_text(service),
@@ -163,46 +230,6 @@ fn parse_stream(line: &str, sources: &Sources) -> Option<AccessRow> {
         downloaded_bytes: has_ended.then_some(downloaded_bytes?),
         stream_id: Some(format!("{:016x}-{}", session_id?, stream_index?)),
         missing_entry_count: None,
-    })
-}
-
-fn get_text(row: &AnyRow, column: &'static str) -> Result<Option<String>, Error> {
-    Ok(Some(row.try_get::<String, _>(column)?).filter(|text| !text.is_empty()))
-}
-
-async fn load_sources(connection: &mut AnyConnection) -> Result<Sources, Error> {
-    let mut sources = Sources::new();
-    for row in sqlx::query("SELECT * FROM access_sources ORDER BY process").fetch_all(connection).await? {
-        sources.entry(row.try_get("connector")?).or_default().push(Source {
-            process: row.try_get::<i64, _>("process")? as u64,
-            complete_until: get_unsigned(&row, "complete_until")?,
-            is_final: get_unsigned(&row, "is_final")? != 0,
-        });
-    }
-    Ok(sources)
-}
-
-/// Returns a gap for each process that has neither finished nor delivered recently. A connector that has left the
-/// topology will deliver nothing more, and one that has just stopped delivers its last batch when it starts again.
-fn find_silences(sources: &Sources, directory: &Directory) -> Vec<AccessRow> {
-    let (now, mut gaps) = (get_unix_milliseconds(), Vec::new());
-    for (connector, processes) in sources {
-        for (index, source) in processes.iter().enumerate().filter(|(_, source)| !source.is_final) {
-            let (connector, since) = (Some(connector.clone()), source.complete_until);
-            let is_listed =
-                connector.as_ref().is_some_and(|it| directory.contents().connectors.get(it.as_str()).is_some());
-            if let Some(next) = processes.get(index + 1) {
-                let restarted_at = to_column(next.process / 1000) as u64;
-                gaps.push(create_gap(connector, "connector_crashed", since, Some(restarted_at.max(since))));
-            } else if !is_listed || now.saturating_sub(since) > MAX_DELIVERY_DELAY_MS {
-                gaps.push(create_gap(connector, "not_delivered", since, None));
-            }
-        }
-    }
-    gaps
-}
-
-fn create_gap(connector: Option<String>, reason: &str, started_at_ms: u64, ended_at_ms: Option<u64>) -> AccessRow {
-    let (outcome, reason) = ("gap".into(), Some(reason.into()));
-    AccessRow { started_at_ms, ended_at_ms, connector, outcome, reason, ..AccessRow::default() }
+    };
+    fields.next().is_none().then(|| (row, ended_at_ms.unwrap_or_else(|| histories.find_latest_end(connector, process))))
 }

@@ -12,9 +12,11 @@ const MAX_SWEEP_INTERVAL: Duration = Duration::from_secs(600);
 /// Each statement holds the write lock, so it deletes only about this many rows.
 const DELETE_OLDEST: &str = "DELETE FROM access_records WHERE started_at < $1 AND started_at <= COALESCE(\
     (SELECT started_at FROM access_records ORDER BY started_at LIMIT 1 OFFSET 10000), $1)";
-const DELETE_EXPIRED: [&str; 3] = [
+const DELETE_EXPIRED: [&str; 4] = [
     "DELETE FROM access_gaps WHERE ended_at < $1",
     "DELETE FROM access_sources WHERE complete_until < $1",
+    "DELETE FROM access_coverage WHERE covered_since < $1 \
+     AND (connector, process) NOT IN (SELECT connector, process FROM access_sources)",
     "DELETE FROM client_reports WHERE recorded_at < $1",
 ];
 
@@ -44,7 +46,7 @@ impl Controller {
             newest_excess.map_or(Ok(0), |row| get_unsigned(&row, "started_at").map(|it| it as i64 + 1))?;
         if excess_before > expired_before {
             let statement = "INSERT INTO access_gaps VALUES ('', 0, 0, 0, 0, $1) \
-                ON CONFLICT (connector, process, first_sequence) DO UPDATE SET ended_at = $1";
+                ON CONFLICT (connector, process, first_sequence) DO UPDATE SET ended_at = $1 WHERE access_gaps.ended_at < $1";
             self.execute_write(statement, excess_before).await?;
         }
         while self.execute_write(DELETE_OLDEST, expired_before.max(excess_before)).await? > 0 {}

@@ -22,6 +22,10 @@ CREATE TABLE IF NOT EXISTS access_records (
 CREATE INDEX IF NOT EXISTS access_records_by_user ON access_records (user_name, started_at);
 CREATE INDEX IF NOT EXISTS access_records_by_service ON access_records (service, started_at);
 CREATE INDEX IF NOT EXISTS access_records_by_time ON access_records (started_at);
+-- The streams that may reach into a period from long before it. A query must repeat both expressions exactly.
+CREATE INDEX IF NOT EXISTS access_records_by_end ON access_records (
+    (CASE WHEN outcome = 'open' THEN 140737488355328 ELSE started_at + duration_ms END), (started_at + 0)
+) WHERE outcome = 'open' OR duration_ms >= 10000;
 
 -- How far each process of each connector has delivered its entries.
 CREATE TABLE IF NOT EXISTS access_sources (
@@ -30,6 +34,14 @@ CREATE TABLE IF NOT EXISTS access_sources (
     end_sequence BIGINT NOT NULL,
     complete_until BIGINT NOT NULL,
     is_final BIGINT NOT NULL,
+    PRIMARY KEY (connector, process)
+);
+
+-- Since when no other process of the connector has served. A process of version 0.3.0 has no row.
+CREATE TABLE IF NOT EXISTS access_coverage (
+    connector TEXT NOT NULL,
+    process BIGINT NOT NULL,
+    covered_since BIGINT NOT NULL,
     PRIMARY KEY (connector, process)
 );
 

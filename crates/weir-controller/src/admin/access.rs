@@ -43,7 +43,7 @@ pub struct AccessArgs {
     user: Option<Name>,
     #[arg(long, value_name = "NAME")]
     service: Option<Name>,
-    /// Only streams that started at or after TIME: an age such as 2h, or in UTC 2027-01-09 or 2027-01-09T14:30:00Z
+    /// Only streams that were open at or after TIME: an age such as 2h, or in UTC 2027-01-09 or 2027-01-09T14:30:00Z
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
     since: Option<UnixMilliseconds>,
     /// Only streams that started before TIME
@@ -64,7 +64,7 @@ impl AccessArgs {
             return Err(refuse_input(None, "--since must be earlier than --until").into());
         }
         let limit = limit.unwrap_or(if is_json || csv { MAX_ROW_COUNT } else { 100 });
-        Ok(AccessFilter { user, service, since: since.unwrap_or(0), until, limit })
+        Ok(AccessFilter { user, service, since: since.unwrap_or(0), until, limit, min_start: 0 })
     }
 
     /// An export that nobody has limited must be complete.

@@ -114,6 +114,7 @@ pub fn parse_request(method: &Method, target: &str, body: &[u8]) -> Result<Admin
             since: query.take_value("since", parse_time)?.unwrap_or(0),
             until: query.take_value("until", parse_time)?,
             limit: query.take_value("limit", str::parse)?.unwrap_or(DEFAULT_ROW_LIMIT),
+            min_start: 0,
         }),
         ("GET", ["audit", "verification"]) => AdminRequest::VerifyAudit,
         ("GET", ["identities"]) => AdminRequest::List {

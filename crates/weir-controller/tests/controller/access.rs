@@ -1,6 +1,10 @@
 //! The access record and `weir admin show`, from the batches of a scripted connector.
 
-use std::{net::SocketAddr, num::NonZeroU64, time::Duration};
+use std::{
+    net::SocketAddr,
+    num::NonZeroU64,
+    time::{Duration, UNIX_EPOCH},
+};
 
 use serde_json::{Value, json};
 use tokio::{
@@ -10,7 +14,7 @@ use tokio::{
 };
 use weir_directory::{
     AdmissionError,
-    access::{AccessBatch, AccessEntry, AccessEvent, Accessor, StreamAccess, StreamEnd},
+    access::{AccessBatch, AccessEntry, AccessEvent, Accessor, Coverage, StreamAccess, StreamEnd},
     diagnosis::{ClientError, ClientRelease, ClientReport},
 };
 use weir_enrollment::{Error, api::Refusal, get_unix_seconds, send_access_batch};
@@ -50,7 +54,13 @@ impl Process {
 
     fn create_batch(&self, first_sequence: u64, entries: Vec<AccessEntry>) -> AccessBatch {
         let complete_until = entries.last().map_or(self.started_at_ms, |entry| entry.recorded_at);
-        AccessBatch { process: self.started_at_ms * 1000, first_sequence, entries, complete_until, is_final: false }
+        AccessBatch {
+            process: self.started_at_ms * 1000,
+            first_sequence,
+            entries,
+            complete_until,
+            ..AccessBatch::default()
+        }
     }
 
     async fn send_batch(&self, batch: &AccessBatch) -> Result<(), Error> {
@@ -83,8 +93,8 @@ async fn check_record(network: &Network) {
     assert_eq!(list_outcomes(network, "--user ada").await, expected);
     assert_eq!(list_outcomes(network, "--user ada --service tickets").await, expected[1..]);
     assert_eq!(list_outcomes(network, "--limit 1").await, expected[1..]);
-    assert_eq!(list_outcomes(network, "--service ssh --until 59m").await, ["closed 1", "open null"]);
-    assert_eq!(list_outcomes(network, "--since 30m").await, ["gap not_delivered"]);
+    assert_eq!(list_outcomes(network, "--service ssh --until 59m").await, ["closed 1", "end_unrecorded null"]);
+    assert_eq!(list_outcomes(network, "--since 30m").await, ["end_unrecorded null", "gap not_delivered"]);
     let rows = network.query_admin("access").await;
     assert_eq!((rows.as_array().unwrap().len(), &rows[202]["missing_entry_count"]), (205, &json!(7)));
     let csv = network.run_admin("access --user ada --csv").await.unwrap();
@@ -94,7 +104,7 @@ async fn check_record(network: &Network) {
 
     process.started_at_ms += 1_000_000;
     process.send_batch(&AccessBatch { is_final: true, ..process.create_batch(0, Vec::new()) }).await.unwrap();
-    let expected = ["end_unrecorded null", "gap entries_lost", "gap connector_crashed"];
+    let expected = ["end_unrecorded null", "gap entries_lost", "gap connector_crashed", "gap not_delivered"];
     assert_eq!(list_outcomes(network, "--user bo").await, expected);
 }
 
@@ -124,6 +134,82 @@ async fn check_row_limit(network: &Network) {
     process.send_batch(&process.create_batch(0, entries)).await.unwrap();
     let expected = ["gap record_limit", "closed 4", "closed 5"];
     wait_until("only the newest rows are left", async || list_outcomes(network, "").await == expected).await;
+}
+
+fn format_time(milliseconds: u64) -> String {
+    humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(milliseconds)).to_string()
+}
+
+/// A period has the streams that were open in it, however long before it they started.
+async fn check_periods(network: &Network) {
+    let process = Process::start(network).await;
+    let spans = [(0, 3000), (1, 999), (2, 1000), (990, 999), (991, 1000), (995, 2000), (1005, 1006), (1010, 1011)];
+    let create_entry = |(start, end): (u64, u64)| {
+        let mut entry = process.create_stream(start, "ada", "ssh", true);
+        entry.recorded_at = process.started_at_ms + 1000 * end;
+        if let AccessEvent::Stream(access) = &mut entry.event {
+            access.age_ms = 1000 * (end - start);
+        }
+        entry
+    };
+    let entries = spans.map(create_entry).into_iter().chain([process.create_stream(3, "bo", "ssh", false)]).collect();
+    let batch = AccessBatch { complete_until: (get_unix_seconds() + 3600) * 1000, ..process.create_batch(0, entries) };
+    process.send_batch(&batch).await.unwrap();
+    let [since, until] = [1000, 1010].map(|second| format_time(process.started_at_ms + 1000 * second));
+    let period = format!("--since {since} --until {until}");
+    let expected = ["closed 0", "closed 2", "open null", "closed 991", "closed 995", "closed 1005"];
+    for (options, expected) in [
+        ("--limit 9", &expected[..]),
+        ("--service ssh", &expected),
+        ("--limit 4", &expected[2..]),
+        ("--user bo", &expected[2..3]),
+        ("--user bo --service ssh", &expected[2..3]),
+        ("--service tickets", &[]),
+    ] {
+        assert_eq!(list_outcomes(network, &format!("{period} {options}")).await, expected, "{options}");
+    }
+
+    for (option, text) in [("--user ad", "no technician is named ad"), ("--service ssh.weir", "did you mean ssh?")] {
+        let error = network.run_admin(&format!("access {option}")).await.unwrap_err();
+        assert!(error.contains(text), "{error}");
+    }
+
+    // No stream outlasts its connector's crash.
+    let next = AccessBatch { process: (get_unix_seconds() + 3601) * 1_000_000, ..AccessBatch::default() };
+    process.send_batch(&next).await.unwrap();
+    let list_later = async |second| {
+        list_outcomes(network, &format!("--since {}", format_time((get_unix_seconds() + second) * 1000))).await
+    };
+    assert_eq!(list_later(100).await, ["end_unrecorded null", "gap connector_crashed"]);
+    assert_eq!(list_later(4000).await, [""; 0]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn period_has_the_streams_that_were_open_in_it_and_an_unknown_name_is_refused() {
+    check_periods(&Network::start().await).await;
+    let database = PostgreSql::start(reserve_address());
+    check_periods(&Network::start_with(1, |config| config.database = Some(database.get_url())).await).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn process_that_the_record_lacks_is_a_gap_and_a_removal_ends_it() {
+    let network = Network::start().await;
+    let process = Process { started_at_ms: (get_unix_seconds() + 1) * 1000, ..Process::start(&network).await };
+    let create_batch = |start: u64, coverage| AccessBatch {
+        process: (process.started_at_ms + start) * 1000,
+        complete_until: process.started_at_ms + start + 100,
+        is_final: true,
+        coverage: Some(coverage),
+        ..AccessBatch::default()
+    };
+    process.send_batch(&create_batch(1000, Coverage::Since(process.started_at_ms + 100))).await.unwrap();
+    assert_eq!(list_outcomes(&network, "").await, ["gap entries_lost"]);
+    process.send_batch(&create_batch(0, Coverage::SinceEnrollment)).await.unwrap();
+    assert_eq!(list_outcomes(&network, "").await, [""; 0]);
+    network.run_admin("revoke york-0").await.unwrap();
+    assert_eq!(list_outcomes(&network, "").await, ["gap not_delivered"]);
+    let later = format_time((get_unix_seconds() + 10) * 1000);
+    assert_eq!(list_outcomes(&network, &format!("--since {later}")).await, [""; 0]);
 }
 
 fn limit_rows(config: &mut weir_controller::ControllerConfig) {

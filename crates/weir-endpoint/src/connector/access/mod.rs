@@ -3,25 +3,27 @@
 //! A stream only appends to a bounded queue, so neither the disk nor the controller can delay it. An entry that finds
 //! no room keeps its sequence number, from which the controller knows the gap.
 
+mod clean_stop;
+mod request_size;
 mod spool;
 
 use std::{
-    path::Path,
-    sync::Arc,
-    time::{Duration, SystemTime},
+    path::{Path, PathBuf},
+    sync::{Arc, OnceLock},
+    time::{Duration, Instant, SystemTime},
 };
 
 use parking_lot::Mutex;
 use tokio::{sync::watch, task::spawn_blocking};
 use weir_directory::{
     Credential, Directory, Identity,
-    access::{AccessEntry, AccessEvent, UnixMilliseconds},
+    access::{AccessBatch, AccessEntry, AccessEvent, Coverage, UnixMilliseconds},
 };
 use weir_proto::connector::ConnectorShared;
 use weir_runtime::NodeState;
 use weir_transport::Dialer;
 
-use self::spool::Spool;
+use self::{request_size::RequestSizer, spool::Spool};
 
 const SPOOL_DIRECTORY: &str = "access-spool";
 /// About 2 million streams, which is a quarter of an hour at 2,000 a second.
@@ -40,10 +42,28 @@ struct Queue {
     dropped_count: u64,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Ending {
+    Stop,
+    Handover,
+}
+
+#[derive(Default)]
+struct Uploads {
+    sizer: RequestSizer,
+    /// A controller has stored a batch of this process.
+    is_announced: bool,
+}
+
 pub(super) struct AccessRecorder {
     queue: Arc<Mutex<Queue>>,
     shared: Arc<ConnectorShared>,
     spool: Arc<Spool>,
+    state_path: PathBuf,
+    /// The process takes its streams over from another.
+    is_successor: bool,
+    /// From [`Spool::get_announcement`], once the process serves.
+    announcement: OnceLock<AccessBatch>,
     dialer: Dialer,
     identity: watch::Receiver<Arc<Identity>>,
     directory: watch::Receiver<Option<Arc<Directory>>>,
@@ -58,19 +78,30 @@ impl AccessRecorder {
         let process = get_unix_time().as_micros() as u64;
         let spool = Arc::new(Spool::new(state_path.join(SPOOL_DIRECTORY), process, MAX_SPOOL_SIZE));
         let (identity, directory) = (state.identity.clone(), state.directory.subscribe());
-        let recorder = Arc::new(Self { queue, shared, spool, dialer, identity, directory });
+        let (state_path, is_successor, announcement) = (state_path.into(), shared.is_standby(), OnceLock::new());
+        let recorder = Arc::new(Self {
+            queue,
+            shared,
+            spool,
+            state_path,
+            is_successor,
+            announcement,
+            dialer,
+            identity,
+            directory,
+        });
         let (flusher, uploader) = (recorder.clone(), recorder.clone());
         state.tasks.spawn(async move {
             loop {
-                flusher.flush_queue(false).await;
+                flusher.flush_queue(None).await;
                 tokio::time::sleep(FLUSH_INTERVAL).await;
             }
         });
         state.tasks.spawn(async move {
-            let mut has_failed = false;
+            let (mut has_failed, mut uploads) = (false, Uploads::default());
             loop {
                 tokio::time::sleep(UPLOAD_INTERVAL).await;
-                let error = uploader.upload_files().await.err();
+                let error = uploader.upload_files(&mut uploads).await.err();
                 if !std::mem::replace(&mut has_failed, error.is_some()) {
                     error.inspect(|error| tracing::info!(event = "access_upload_failed", %error));
                 }
@@ -81,31 +112,55 @@ impl AccessRecorder {
 
     /// Writes the last entries to the spool, and tries briefly to send it. The next process sends what is left.
     pub async fn stop(self: &Arc<Self>) {
-        self.close_spool().await;
-        let _ = tokio::time::timeout(UPLOAD_INTERVAL, self.upload_files()).await;
+        let _ = tokio::time::timeout(STOP_TIMEOUT, self.flush_queue(Some(Ending::Stop))).await;
+        let _ = tokio::time::timeout(UPLOAD_INTERVAL, self.upload_files(&mut Uploads::default())).await;
     }
 
     pub async fn close_spool(self: &Arc<Self>) {
-        let _ = tokio::time::timeout(STOP_TIMEOUT, self.flush_queue(true)).await;
+        let _ = tokio::time::timeout(STOP_TIMEOUT, self.flush_queue(Some(Ending::Handover))).await;
     }
 
-    async fn upload_files(&self) -> Result<(), weir_enrollment::Error> {
+    async fn upload_files(&self, uploads: &mut Uploads) -> Result<(), weir_enrollment::Error> {
         let spool = self.spool.clone();
         let mut paths = spawn_blocking(move || spool.list_files()).await.unwrap_or_default().into_iter();
         loop {
             let spool = self.spool.clone();
             let read = spawn_blocking(move || (spool.read_batch(&mut paths), paths)).await;
             // Otherwise no file is left, or one has been replaced since the listing.
-            let Ok((Some((batch, read_paths)), rest)) = read else { return Ok(()) };
-            let (identity, directory) = (self.identity.borrow().clone(), self.directory.borrow().clone());
-            weir_enrollment::send_access_batch(&self.dialer, &identity, directory.as_deref(), &batch).await?;
+            let Ok((Some((batch, read_paths)), rest)) = read else { break };
+            self.send_batch(uploads, &batch).await?;
             let (spool, end) = (self.spool.clone(), (batch.process, batch.get_end_sequence()));
             let _ = spawn_blocking(move || spool.remove_delivered(&read_paths, end)).await;
             paths = rest;
         }
+        // The controller must know even of a process that can write no file.
+        match self.announcement.get().filter(|_| !uploads.is_announced) {
+            Some(announcement) => self.send_batch(uploads, announcement).await,
+            None => Ok(()),
+        }
     }
 
-    async fn flush_queue(self: &Arc<Self>, is_final: bool) {
+    async fn send_batch(&self, uploads: &mut Uploads, batch: &AccessBatch) -> Result<(), weir_enrollment::Error> {
+        loop {
+            let (identity, directory) = (self.identity.borrow().clone(), self.directory.borrow().clone());
+            let (request, started_at) = (uploads.sizer.create_request(batch), Instant::now());
+            let result =
+                weir_enrollment::send_access_batch(&self.dialer, &identity, directory.as_deref(), &request).await;
+            result.inspect_err(|_| uploads.sizer.record_failure())?;
+            uploads.is_announced |= self.announcement.get().is_some_and(|it| it.process == batch.process);
+            if uploads.sizer.record_success(batch, &request, started_at.elapsed()) {
+                return Ok(());
+            }
+        }
+    }
+
+    fn find_coverage(&self) -> Coverage {
+        let now = get_unix_milliseconds();
+        let coverage = clean_stop::take_coverage(&self.state_path, now);
+        if self.is_successor { Coverage::Since(now) } else { coverage }
+    }
+
+    async fn flush_queue(self: &Arc<Self>, ending: Option<Ending>) {
         // A successor that never takes over must not look like a connector that has crashed.
         if self.shared.is_standby() {
             return;
@@ -117,11 +172,18 @@ impl AccessRecorder {
                     push_event(&recorder.queue, &client.signed_credential.credential, AccessEvent::Client(report));
                 }
             }
-            recorder.spool.append_entries(is_final, || {
+            let announcement = recorder.spool.get_announcement(|| recorder.find_coverage());
+            let mut now = 0;
+            recorder.spool.append_entries(ending.is_some(), || {
                 let mut queue = recorder.queue.lock();
                 let Queue { entries, dropped_count } = std::mem::take(&mut *queue);
-                (entries, dropped_count, get_unix_milliseconds())
+                now = get_unix_milliseconds();
+                (entries, dropped_count, now)
             });
+            let _ = recorder.announcement.set(announcement);
+            if ending == Some(Ending::Stop) {
+                clean_stop::record_stop(&recorder.state_path, now);
+            }
         };
         let _ = spawn_blocking(flush).await;
     }

@@ -1,18 +1,25 @@
 //! The batches that no controller has confirmed, one in each file. Every call blocks.
 //!
 //! A file never changes: a small one grows by being written under a new name. So during an upgrade either process may
-//! send and delete any file without a lock. Its last four bytes are the CRC-32 of the others.
+//! send and delete any file without a lock. Its contents are those that version 0.3.0 reads and writes, so its name has
+//! the rest: `PROCESS-NUMBER-COVERAGE-CHECKSUM.batch`.
 
-use std::{collections::HashMap, fs, io, path::PathBuf, vec};
+use std::{
+    collections::HashMap,
+    fs, io,
+    path::{Path, PathBuf},
+    vec,
+};
 
 use parking_lot::Mutex;
 use weir_directory::{
     Name,
-    access::{AccessBatch, AccessEntry, UnixMilliseconds},
+    access::{AccessBatch, AccessEntry, Coverage, UnixMilliseconds},
     write_private_file,
 };
 
 const EXTENSION: &str = "batch";
+const SINCE_ENROLLMENT: &str = "enrollment";
 /// A file with fewer entries is replaced by one that has the next entries too.
 const MIN_FILE_LENGTH: usize = 256;
 /// The most entries in a file, and the number from which a request gets no further file.
@@ -80,6 +87,13 @@ impl Spool {
         Self { directory, max_size, writer: Mutex::new(writer) }
     }
 
+    /// Returns a batch without entries that makes the process known. The first call sets the coverage of all batches.
+    pub fn get_announcement(&self, find_coverage: impl FnOnce() -> Coverage) -> AccessBatch {
+        let batch = &mut self.writer.lock().batch;
+        let coverage = Some(*batch.coverage.get_or_insert_with(find_coverage));
+        AccessBatch { process: batch.process, coverage, ..AccessBatch::default() }
+    }
+
     /// `take_entries` returns the new entries, how many were dropped after them, and the time.
     pub fn append_entries(
         &self,
@@ -128,9 +142,14 @@ impl Spool {
     fn write_batch(&self, writer: &mut Writer, complete_until: UnixMilliseconds) -> io::Result<()> {
         let complete_until = writer.excess.map_or(complete_until, |(_, dropped_at)| dropped_at.min(complete_until));
         (writer.batch.complete_until, writer.file_count) = (complete_until, writer.file_count + 1);
-        let path = self.directory.join(format!("{:016x}-{:016x}.{EXTENSION}", writer.batch.process, writer.file_count));
-        let mut bytes = weir_directory::encode(&writer.batch);
-        bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+        let bytes = weir_directory::encode(&writer.batch);
+        let coverage = match writer.batch.coverage {
+            Some(Coverage::Since(time)) => time.to_string(),
+            Some(Coverage::SinceEnrollment) => SINCE_ENROLLMENT.into(),
+            None => String::new(),
+        };
+        let (process, number, checksum) = (writer.batch.process, writer.file_count, crc32fast::hash(&bytes));
+        let path = self.directory.join(format!("{process:016x}-{number:016x}-{coverage}-{checksum:08x}.{EXTENSION}"));
         write_private_file(&path, &bytes).map_err(io::Error::other)?;
         writer.size += bytes.len() as u64;
         if let Some(previous) = writer.path.replace(path) {
@@ -152,9 +171,17 @@ impl Spool {
 
     /// Joins the consecutive files at the start of `paths`, and returns the result with the paths that it has used.
     pub fn read_batch(&self, paths: &mut vec::IntoIter<PathBuf>) -> Option<(AccessBatch, Vec<PathBuf>)> {
-        let (mut batch, mut used_paths) = (read_file(paths.as_slice().first()?)?, Vec::from_iter(paths.next()));
+        // A file that cannot be read holds up no other. One that is gone has been replaced, so the listing is outdated.
+        let (mut batch, mut used_paths) = loop {
+            let path = paths.next()?;
+            match read_file(&path) {
+                Ok(batch) => break (batch, vec![path]),
+                Err(error) if error.kind() == io::ErrorKind::NotFound => return None,
+                Err(_) => {}
+            }
+        };
         while batch.entries.len() < MAX_BATCH_LENGTH
-            && let Some(next) = paths.as_slice().first().and_then(read_file)
+            && let Some(next) = paths.as_slice().first().and_then(|path| read_file(path).ok())
             && (next.process, next.first_sequence) == (batch.process, batch.get_end_sequence())
         {
             (batch.complete_until, batch.is_final) = (next.complete_until, next.is_final);
@@ -177,10 +204,16 @@ impl Spool {
 }
 
 /// A damaged file is renamed, so that it does not hold up the later ones. The controller sees its gap.
-fn read_file(path: &PathBuf) -> Option<AccessBatch> {
+fn read_file(path: &Path) -> io::Result<AccessBatch> {
     let decode_file = |bytes: Vec<u8>| {
-        let (body, checksum) = bytes.split_last_chunk()?;
-        (crc32fast::hash(body).to_le_bytes() == *checksum).then(|| weir_directory::decode(body))?
+        let coverage = match path.file_stem()?.to_str()?.split('-').collect::<Vec<_>>()[..] {
+            [_, _] => None,
+            [.., checksum] if u32::from_str_radix(checksum, 16) != Ok(crc32fast::hash(&bytes)) => return None,
+            [_, _, SINCE_ENROLLMENT, _] => Some(Coverage::SinceEnrollment),
+            [_, _, time, _] => time.parse().ok().map(Coverage::Since),
+            _ => return None,
+        };
+        Some(AccessBatch { coverage, ..weir_directory::decode(&bytes)? })
     };
     let result = fs::read(path).and_then(|bytes| decode_file(bytes).ok_or(io::ErrorKind::InvalidData.into()));
     if let Err(error) = &result
@@ -189,7 +222,7 @@ fn read_file(path: &PathBuf) -> Option<AccessBatch> {
         tracing::error!(event = "access_file_damaged", path = %path.display());
         let _ = fs::rename(path, path.with_extension("damaged"));
     }
-    result.ok()
+    result
 }
 
 /// Returns the bytes that it has freed.
@@ -198,7 +231,7 @@ fn remove_file(path: &PathBuf) -> u64 {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use weir_directory::{
         access::{AccessEvent, Accessor},
         diagnosis::{ClientRelease, ClientReport},
@@ -206,7 +239,7 @@ mod tests {
 
     use super::*;
 
-    fn create_user_entry(user: &str, recorded_at: UnixMilliseconds) -> AccessEntry {
+    pub fn create_user_entry(user: &str, recorded_at: UnixMilliseconds) -> AccessEntry {
         let name = || user.parse().unwrap();
         AccessEntry {
             recorded_at,
@@ -300,8 +333,28 @@ mod tests {
             let mut bytes = original.clone();
             bytes[bit_index / 8] ^= 1 << (bit_index % 8);
             fs::write(&path, bytes).unwrap();
-            assert_eq!(read_file(&path), None, "bit {bit_index}");
+            assert_eq!(read_file(&path).ok(), None, "bit {bit_index}");
         }
+    }
+
+    #[test]
+    fn files_are_exchanged_with_version_0_3_0() {
+        let directory = tempfile::tempdir().unwrap();
+        let earlier = AccessBatch { process: 1, entries: vec![create_user_entry("a", 0)], ..AccessBatch::default() };
+        fs::write(directory.path().join("0000000000000001-0000000000000001.batch"), weir_directory::encode(&earlier))
+            .unwrap();
+        for (process, coverage) in [(2, Coverage::SinceEnrollment), (3, Coverage::Since(9))] {
+            let spool = Spool::new(directory.path().into(), process, 1 << 20);
+            spool.get_announcement(|| coverage);
+            append_entries(&spool, 0..3, 0, false);
+            let path = spool.list_files().pop().unwrap();
+            assert_eq!(read_file(&path).unwrap().coverage, Some(coverage));
+            assert_eq!(weir_directory::decode::<AccessBatch>(&fs::read(path).unwrap()).unwrap().entries.len(), 3);
+        }
+        // A directory stands for a file that cannot be read.
+        fs::create_dir(directory.path().join("0-0.batch")).unwrap();
+        let spool = Spool::new(directory.path().into(), 4, 1 << 20);
+        assert_eq!(deliver_files(&spool), [(1, 0..1, false), (2, 0..3, false), (3, 0..3, false)]);
     }
 
     #[test]

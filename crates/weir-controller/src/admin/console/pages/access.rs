@@ -45,7 +45,7 @@ impl View<'_> {
     fn parse_access_filter(&self, limit: u32) -> Result<AccessFilter, Refusal> {
         let (user, service) = (self.parameters.parse_value("user")?, self.parameters.parse_value("service")?);
         let (since, until) = self.parse_period()?;
-        Ok(AccessFilter { user, service, since, until, limit })
+        Ok(AccessFilter { user, service, since, until, limit, min_start: 0 })
     }
 
     async fn load_accesses(&self, filter: AccessFilter) -> Result<(Vec<AccessRow>, bool), Error> {
@@ -60,8 +60,8 @@ impl View<'_> {
         let (mut rows, is_truncated) = self.load_accesses(filter.clone()).await?;
         let oldest = rows.iter().find(|row| row.outcome != "gap").map(|row| row.started_at_ms).filter(|_| is_truncated);
         // The next page starts before this one's oldest millisecond, so this one needs all streams of that.
-        if let Some(since) = oldest {
-            rows = self.load_accesses(AccessFilter { since, limit: MAX_ROW_COUNT, ..filter }).await?.0;
+        if let Some(min_start) = oldest {
+            rows = self.load_accesses(AccessFilter { min_start, limit: MAX_ROW_COUNT, ..filter }).await?.0;
         }
         let first_page = self.parameters.without_value("before");
         let content = html! {

@@ -1,0 +1,234 @@
+//! Finds the periods in which a connector was enrolled and no delivered batch covers it.
+
+use std::collections::BTreeMap;
+
+use sqlx::{AnyConnection, Row};
+use weir_directory::access::{AccessBatch, UnixMilliseconds};
+
+use super::{AccessRow, to_column};
+use crate::{
+    database::get_unsigned,
+    error::Error,
+    snapshot::{EnrollmentPeriod, Snapshot},
+};
+
+/// A running connector whose newest batch is older than this has entries outstanding.
+const MAX_DELIVERY_DELAY_MS: u64 = 2 * AccessBatch::MAX_INTERVAL_MS;
+/// A revoked connector may still open streams for this long.
+const REVOCATION_DELAY_MS: u64 = 5000;
+const NO_END: UnixMilliseconds = u64::MAX;
+
+/// A process of a connector.
+#[derive(Debug, Clone)]
+struct Source {
+    process: u64,
+    /// No other process has run since. Version 0.3.0 does not report it.
+    covered_since: Option<UnixMilliseconds>,
+    complete_until: UnixMilliseconds,
+    is_final: bool,
+}
+
+impl Source {
+    fn get_start_time(&self) -> UnixMilliseconds {
+        to_column(self.process / 1000) as u64
+    }
+
+    /// Returns whether this process has handed its streams to `next`.
+    fn has_handed_over(&self, next: &Self) -> bool {
+        self.is_final && next.get_start_time() <= self.complete_until
+    }
+}
+
+struct Gap {
+    start: UnixMilliseconds,
+    end: UnixMilliseconds,
+    reason: &'static str,
+    missing_entry_count: u64,
+}
+
+#[derive(Default)]
+struct History {
+    /// In the order of their starts.
+    sources: Vec<Source>,
+    periods: Vec<EnrollmentPeriod>,
+    gaps: Vec<Gap>,
+}
+
+impl History {
+    /// Adds the time before each process and after the last one that is not covered.
+    fn add_uncovered_periods(&mut self, now: UnixMilliseconds) {
+        for index in 0..self.sources.len() {
+            let (previous, source) = (index.checked_sub(1).map(|it| &self.sources[it]), &self.sources[index]);
+            // A disk that was restored or read-only can hold the stop time of an earlier process.
+            let is_plausible = |time: &u64| previous.is_none_or(|it| *time >= it.get_start_time());
+            let end = source.covered_since.filter(is_plausible).unwrap_or(source.get_start_time());
+            let is_reported = source.covered_since.is_some() && previous.is_none_or(|it| it.covered_since.is_some());
+            match previous {
+                Some(previous) if !previous.is_final => {
+                    let start = previous.complete_until;
+                    self.add_gap(Some(start), end.max(start), "connector_crashed");
+                }
+                Some(previous) if previous.has_handed_over(source) || previous.complete_until >= end => {}
+                previous if is_reported => self.add_gap(previous.map(|it| it.complete_until), end, "entries_lost"),
+                _ => {}
+            }
+        }
+        let (start, last_period) = (self.sources.iter().map(|it| it.complete_until).max(), self.periods.last());
+        // The connector may have been enrolled since its last batch.
+        let enrolled_at =
+            last_period.filter(|_| start.is_none() || self.periods.len() > 1).map_or(0, |it| it.enrolled_at);
+        let is_removed = last_period.is_some_and(|it| it.revoked_at.is_some());
+        let is_late = now.saturating_sub(start.unwrap_or(0).max(enrolled_at)) > MAX_DELIVERY_DELAY_MS;
+        let end = if is_removed || is_late { NO_END } else { enrolled_at };
+        if start.is_none_or(|start| start < end) {
+            self.add_gap(start, end, "not_delivered");
+        }
+    }
+
+    /// Adds the parts of the time until `end` in which the connector was enrolled. Without `start`, it begins with the
+    /// first enrollment.
+    fn add_gap(&mut self, start: Option<UnixMilliseconds>, end: UnixMilliseconds, reason: &'static str) {
+        let mut add_part = |start, end| self.gaps.push(Gap { start, end, reason, missing_entry_count: 0 });
+        if let Some(start) = start.filter(|_| self.periods.is_empty()) {
+            add_part(start, end);
+        }
+        for (index, period) in self.periods.iter().enumerate() {
+            // A restoration may have lost an earlier enrollment.
+            let part_start =
+                start.map_or(period.enrolled_at, |it| if index == 0 { it } else { it.max(period.enrolled_at) });
+            let part_end = period.revoked_at.map_or(end, |time| end.min(time + REVOCATION_DELAY_MS));
+            if part_start < part_end || (start == Some(end) && part_start == part_end) {
+                add_part(part_start, part_end);
+            }
+        }
+    }
+
+    /// Returns a time by which every stream of `process` has ended.
+    fn find_latest_end(&self, process: u64) -> UnixMilliseconds {
+        let sources = &self.sources[self.sources.partition_point(|it| it.process < process)..];
+        let removed_at = self.periods.last().and_then(|it| it.revoked_at).map(|time| time + REVOCATION_DELAY_MS);
+        // The source of a stream that outlasts its retention may have been deleted.
+        let Some(mut last) = sources.first() else { return removed_at.unwrap_or(NO_END) };
+        for next in &sources[1..] {
+            if !last.has_handed_over(next) {
+                let restarted_at = next.get_start_time().max(next.covered_since.unwrap_or(0));
+                return restarted_at.max(last.complete_until);
+            }
+            last = next;
+        }
+        removed_at.unwrap_or(NO_END).max(last.complete_until)
+    }
+}
+
+/// What the record knows about each connector's deliveries. The empty name has the gap of the row limit.
+pub(super) struct Histories(BTreeMap<String, History>);
+
+impl Histories {
+    pub async fn load(
+        connection: &mut AnyConnection,
+        snapshot: &Snapshot,
+        now: UnixMilliseconds,
+    ) -> Result<Self, Error> {
+        let mut histories = BTreeMap::<String, History>::new();
+        let statement =
+            "SELECT * FROM access_sources LEFT JOIN access_coverage USING (connector, process) ORDER BY process";
+        for row in sqlx::query(statement).fetch_all(&mut *connection).await? {
+            histories.entry(row.try_get("connector")?).or_default().sources.push(Source {
+                process: row.try_get::<i64, _>("process")? as u64,
+                covered_since: row.try_get::<Option<i64>, _>("covered_since")?.map(|time| time as u64),
+                complete_until: get_unsigned(&row, "complete_until")?,
+                is_final: get_unsigned(&row, "is_final")? != 0,
+            });
+        }
+        for (name, periods) in &snapshot.connector_periods {
+            histories.entry(name.to_string()).or_default().periods.clone_from(periods);
+        }
+        histories.values_mut().for_each(|history| history.add_uncovered_periods(now));
+        for row in sqlx::query("SELECT * FROM access_gaps").fetch_all(connection).await? {
+            let connector: String = row.try_get("connector")?;
+            let gap = Gap {
+                start: get_unsigned(&row, "started_at")?,
+                end: get_unsigned(&row, "ended_at")?,
+                reason: if connector.is_empty() { "record_limit" } else { "entries_lost" },
+                missing_entry_count: get_unsigned(&row, "end_sequence")? - get_unsigned(&row, "first_sequence")?,
+            };
+            histories.entry(connector).or_default().gaps.push(gap);
+        }
+        histories.values_mut().for_each(|history| history.gaps.sort_by_key(|gap| gap.end));
+        Ok(Self(histories))
+    }
+
+    pub fn list_gaps(&self) -> impl Iterator<Item = AccessRow> {
+        self.0.iter().flat_map(|(connector, history)| {
+            history.gaps.iter().map(|gap| AccessRow {
+                started_at_ms: gap.start,
+                ended_at_ms: Some(gap.end).filter(|end| *end != NO_END),
+                connector: Some(connector.clone()).filter(|it| !it.is_empty()),
+                outcome: "gap".into(),
+                reason: Some(gap.reason.into()),
+                missing_entry_count: Some(gap.missing_entry_count).filter(|count| *count > 0),
+                ..AccessRow::default()
+            })
+        })
+    }
+
+    /// Returns whether a stream without a recorded end is known to be open: its process runs, and no gap can hide its end.
+    pub fn is_open(&self, connector: &str, process: u64, started_at: UnixMilliseconds) -> bool {
+        self.0.get(connector).is_some_and(|history| {
+            history.sources.last().is_some_and(|it| it.process == process && !it.is_final)
+                && history.gaps.last().is_none_or(|gap| gap.end < started_at)
+        })
+    }
+
+    /// Returns a time by which every stream that `process` has opened has ended.
+    pub fn find_latest_end(&self, connector: &str, process: u64) -> UnixMilliseconds {
+        self.0.get(connector).map_or(NO_END, |history| history.find_latest_end(process))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{RngExt, SeedableRng, rngs::StdRng};
+
+    use super::*;
+
+    /// Processes stop, crash and hand over, and the record has any subset of them, each up to any time.
+    #[test]
+    fn every_moment_of_a_process_is_delivered_or_lies_in_a_gap() {
+        for seed in 0..5000 {
+            let mut random = StdRng::seed_from_u64(seed);
+            let (enrolled_at, is_faultless) = (1_000_000, seed % 4 == 0);
+            let (mut history, mut undelivered) = (History::default(), Vec::new());
+            let (mut time, mut stop_time, mut is_handover) = (enrolled_at, Some(enrolled_at), false);
+            for _ in 0..random.random_range(1..6) {
+                let serving_since = if is_handover { time } else { time + random.random_range(1000..100_000) };
+                let started_at = serving_since - if is_handover { random.random_range(1..900) } else { 0 };
+                let covered_since = stop_time.take().unwrap_or(serving_since) + u64::from(is_handover) * 200;
+                time = serving_since + random.random_range(2000..100_000);
+                let has_crashed = !is_faultless && random.random_ratio(1, 4);
+                is_handover = !has_crashed && random.random();
+                stop_time = (!has_crashed && !is_handover).then_some(time);
+                let (is_final, is_known) =
+                    (!has_crashed && (is_faultless || random.random()), is_faultless || random.random_ratio(3, 4));
+                let complete_until = if is_final { time } else { random.random_range(serving_since..time) };
+                if is_known {
+                    let (process, covered_since) = (started_at * 1000, Some(covered_since));
+                    history.sources.push(Source { process, covered_since, complete_until, is_final });
+                }
+                undelivered.extend(if is_known {
+                    (!is_final).then_some((complete_until, time))
+                } else {
+                    Some((serving_since, time))
+                });
+            }
+            let revoked_at = (!is_faultless && random.random()).then_some(time);
+            history.periods.push(EnrollmentPeriod { enrolled_at, revoked_at });
+            history.add_uncovered_periods(time + if is_faultless { 0 } else { MAX_DELIVERY_DELAY_MS + 1 });
+            for (start, end) in undelivered {
+                assert!(history.gaps.iter().any(|gap| gap.start <= start && end <= gap.end), "seed {seed}");
+            }
+            let max_end = revoked_at.map_or(NO_END, |time| time + REVOCATION_DELAY_MS);
+            assert!(history.gaps.iter().all(|gap| !is_faultless && gap.end <= max_end), "seed {seed}");
+        }
+    }
+}
