@@ -5,6 +5,7 @@ Each entry is one design decision: the problem, every option with its numbers, a
 ## Sessions and failure
 
 - [Leases](leases.md)
+- [Evidence for an inferred reset](reset-evidence.md)
 - [One health table, an order of dials, and a budget](health-table.md)
 - [Handing a connector's streams to a new process](handover.md)
 - [Reporting every break at both ends](breaks.md)

@@ -30,4 +30,8 @@ The data arrived 4 ms sooner, so the second link is not the whole cause. The res
 With other timings of the same code, two stuttering relays paused a stream for 5.85 s against 5, and 30% loss at the last relay a download for 2.4 s
 against 1.5. Those tests pass again by a change of timing only.
 
+Seed 560000590 draws its fault from the relays in use. Since [the shortage's timeout changed](../reset-evidence.md), a lost bulk connection falls on
+its entry relay instead of its middle one. That relay's link to the next stalls, and after the rebuild its link to the client, so data waits 16.3 s.
+Probing the client's bulk connections at the first teardown changed nothing.
+
 **Test.** The simulator's `seeds::known_issues::no_random_scenario_fails_outside_the_known_classes` asserts which of the nine seeds fail.

@@ -6,6 +6,6 @@ Found by a model tester on real processes. With four relays split in pairs for 6
 
 **Cause.** A shortage needs the agreement of every relay that an endpoint hears. A client hears only its two entries, which were on one side.
 
-**Fix.** For each answer with a shortage, a client in an outage dials two relays that the report leaves out. An answer from one refutes the report. The dial has about a second, so the reset can still come first on a path of 250 ms or more, which was not measured.
+**Fix.** A client in an outage dials relays that the report leaves out, and an answer from one refutes it. The reset at first did not wait for that dial: see [history-11](history-11.md).
 
 **Test.** `streams_survive_a_partition_between_the_relays` in the simulator.

@@ -298,6 +298,10 @@ impl Simulation {
             self.record_late_exposure(handle, cause);
         }
         if let Some(Outcome::Reset(reason) | Outcome::Refused(reason)) = outcome {
+            let host = self.streams[handle.0].split_ends(side).0.host;
+            if let Some(message) = self.refute_inference(handle, host, reason) {
+                return Err(self.create_stream_failure(handle, &format!("{side:?}: {message}")));
+            }
             self.check_loss(handle, reason, interrupted_at.unwrap_or(now))?;
         }
         if !self.is_availability_expected(handle) {

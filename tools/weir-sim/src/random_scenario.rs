@@ -21,7 +21,8 @@ use weir_proto::{Instant, connector::ServiceLimits, endpoint::ReportKind, link::
 
 use crate::{
     AccessLink, Application, Degradation, Direction, Expectation, Failure, Fault, HostId, KnownIssue, Simulation,
-    Source, StreamHandle, StreamPlan, Topology, create_credit_interceptor, get_service_name, promises::DisturbanceKind,
+    Source, StreamHandle, StreamPlan, Topology, create_credit_interceptor, get_service_name,
+    partition_scenario::run_partition_scenario, promises::DisturbanceKind,
 };
 
 /// Covers the start of a network without a controller.
@@ -34,6 +35,8 @@ const LONG_OUTAGE_PROBABILITY: f64 = 0.125;
 
 /// The seeds from this one on also upgrade their connectors, at any time.
 pub const FIRST_UPGRADE_SEED: u64 = 1_000_000_000_000;
+/// The seeds from this one on instead combine a partition between relays with an outage.
+pub const FIRST_PARTITION_SEED: u64 = 2_000_000_000_000;
 
 /// What one or more runs did.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -79,6 +82,9 @@ pub fn explore_seeds(seeds: Range<u64>, thread_count: usize) -> (Summary, Vec<(u
 
 /// Even seeds have one fault at a time and expect availability. Odd seeds overlap faults and shrink buffers.
 pub fn run_seed(seed: u64) -> Result<Summary, Failure> {
+    if seed >= FIRST_PARTITION_SEED {
+        return run_partition_scenario(seed).map(|simulation| summarize_run(&simulation));
+    }
     let rng = &mut StdRng::seed_from_u64(seed.rotate_left(32));
     let lease = [None, None, Some(5), Some(60)].choose(rng).and_then(|seconds| seconds.map(Duration::from_secs));
     run_scenario(seed, lease, rng.random_bool(LONG_OUTAGE_PROBABILITY))
@@ -149,9 +155,13 @@ pub fn run_scenario(seed: u64, roaming_timeout: Option<Duration>, has_long_outag
     simulation.run_until_idle(simulation.get_lease() + STALL_TIMEOUT)?;
     simulation.check_break_reports()?;
     check_recovery(&mut simulation, recovered_at)?;
+    Ok(summarize_run(&simulation))
+}
+
+fn summarize_run(simulation: &Simulation) -> Summary {
     let streams = simulation.streams();
     let client_ends = streams.iter().filter_map(|stream| stream.client.as_ref());
-    Ok(Summary {
+    Summary {
         digest: simulation.get_digest(),
         step_count: simulation.step_count(),
         fault_count: simulation.disturbances.len(),
@@ -159,7 +169,7 @@ pub fn run_scenario(seed: u64, roaming_timeout: Option<Duration>, has_long_outag
         completed_count: streams.iter().filter(|stream| stream.is_complete()).count(),
         resumed_count: client_ends.map(|end| end.select_reports(ReportKind::Resumed).count()).sum(),
         known_issue_counts: simulation.known_issues.iter().flatten().map(|&issue| (issue, 1)).collect(),
-    })
+    }
 }
 
 /// Whatever happened before, each client that was not revoked must be able to use a service again.

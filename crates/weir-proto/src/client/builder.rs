@@ -191,6 +191,7 @@ impl Client {
         let is_connected =
             |relay: &Name| regions.len() > 1 && regions.contains(&self.network.directory.get_relay_region(relay));
         self.network.health.record_success(|relay| path.relays.contains(relay) || is_connected(relay));
+        self.network.health.record_path(&path.relays);
         session.builds.retain(|&build| build != circuit);
         session.retries.backoff = Default::default();
         self.network.attempts.record_build();

@@ -140,6 +140,12 @@ impl HealthTable {
         self.lists.insert(entry.clone(), (unreachable_relays, now));
     }
 
+    /// A circuit has been built over `relays`, so they reach each other, whatever their last answers said.
+    pub fn record_path(&mut self, relays: &[Name]) {
+        let lists = self.lists.iter_mut().filter(|(entry, _)| relays.contains(entry));
+        lists.for_each(|(_, (unreachable, _))| unreachable.retain(|relay| !relays.contains(relay)));
+    }
+
     /// A circuit has been built, so the relays that `is_cleared` accepts are not the cause of what they have reported.
     pub fn record_success(&mut self, is_cleared: impl Fn(&Name) -> bool) {
         let is_affected = |it: &Observation| it.from.iter().chain(&it.entry).any(&is_cleared);

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use weir_directory::health::DEGRADED_DELAY;
 
-use super::{TIMEOUT_CHECK_INTERVAL, budget::MIN_DELAY};
+use super::TIMEOUT_CHECK_INTERVAL;
 use crate::Instant;
 
 /// Bounds how much later a session leaves a path that has failed. A silent link is still reported within 4 s.
@@ -51,11 +51,6 @@ impl JitterEstimator {
             self.poll_at = now + (2 * self.get_stall_time(now)).clamp(MIN_POLL_INTERVAL, TIMEOUT_CHECK_INTERVAL);
         }
         self.poll_at
-    }
-
-    /// Whether a recent stall of this process may be why a relay has not been heard.
-    pub fn has_long_stall(&self, now: Instant) -> bool {
-        self.get_stalls(now)[0] >= MIN_DELAY
     }
 
     /// Returns how long this process is usually stopped, when it is.

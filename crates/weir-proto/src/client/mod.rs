@@ -23,7 +23,9 @@ mod opens;
 mod pings;
 mod planning;
 mod prebuilds;
+mod presence;
 mod refusals;
+mod relay_reports;
 mod requests;
 mod retries;
 mod reviews;
@@ -43,9 +45,9 @@ use self::{
     endorsements::Endorsements,
     failures::add_transit_time,
     network::{LinkDemand, Network},
-    observations::RelayReports,
     pings::Pings,
     prebuilds::SiteHistory,
+    relay_reports::RelayReports,
     requests::{Request, Route},
     sessions::SessionState,
 };
@@ -57,7 +59,10 @@ pub use self::{
 use crate::{
     Instant, Node,
     budget::Budget,
-    endpoint::{CircuitKey, Engine, MemoryAccount, SessionEvent, SessionKey, SignalHandler, StreamEvent, StreamKey},
+    endpoint::{
+        CircuitKey, Engine, MemoryAccount, SessionEvent, SessionKey, SignalHandler, StreamEvent, StreamKey,
+        relay_check::MIN_STALL,
+    },
     handshake::StaticKey,
     link::{Connection, Incoming, LinkEvent, LinkId, LinkTable, Tuning},
     time::TimerQueue,
@@ -214,6 +219,7 @@ impl Client {
         let demand = LinkDemand {
             has_sessions: !self.sessions.is_empty(),
             is_urgent: self.sessions.keys().any(|key| now >= self.get_urgent_time(now, key)),
+            has_outage: self.engine.sessions.values().any(|it| it.outage().is_some() && !it.streams.is_empty()),
             path: preferred.and_then(|subflow| self.circuits[subflow.circuit].path.as_ref()),
         };
         let entries_due_at = self.network.maintain_entries(now, demand);
@@ -334,10 +340,12 @@ impl Node for Client {
     fn advance(&mut self, now: Instant) -> bool {
         self.detect_suspension(now);
         // A deadline may have been canceled since the last call, or have been set in the past.
-        self.network.jitter.record_lateness(now, now - self.due_at.max(self.get_timer_deadline()));
+        let lateness = now - self.due_at.max(self.get_timer_deadline());
+        self.network.jitter.record_lateness(now, lateness);
         self.network.links.update_shared_delay(now);
         self.network.links.handle_timeout(now);
         self.process_link_events(now);
+        self.network.check.update_contact(now, self.network.is_online(), lateness >= MIN_STALL);
         self.engine.handle_timeout(now);
         self.network.check_alternatives(now);
         if now >= self.network.tick_at {
@@ -423,6 +431,7 @@ impl Node for Client {
     }
 
     fn handle_descriptor_shortage(&mut self, now: Instant) {
+        self.network.check.discard_dials(now);
         self.network.close_useless_link(now);
     }
 

@@ -1,22 +1,24 @@
-//! Collects what relays report about an interrupted session, as [`Observations`] for the reset rule.
+//! Gathers the evidence about an interrupted session that the reset rule needs, as [`Observations`].
 
 use std::{collections::BTreeMap, time::Duration};
 
-use rand::seq::IteratorRandom;
-use weir_directory::{AdmissionError, Name, RelayStatus, StatusBody, StatusTable};
+use weir_directory::{AdmissionError, Name};
 
 use super::{
-    budget::MIN_DELAY,
+    budget::Priority,
     network::{Network, SiteTarget},
+    presence::{Presence, StatusView},
+    relay_reports::RelayReports,
 };
 use crate::{
     Instant,
     endpoint::{
         Session,
-        reset_rule::{DATING_ERROR, Observations, ShortageReport, find_relay_shortage},
+        reset_rule::{DATING_ERROR, Evidence, Observations},
+        timeouts::{RESUME_TIMEOUT, UNKNOWN_RTT},
     },
-    gossip::get_uptime,
-    link::{LinkHealth, LinkId},
+    gossip::REPLICA_STATUS_INTERVAL,
+    link::LinkId,
     wire::{Gossip, PATH_RELAY_COUNT, Reason},
 };
 
@@ -29,77 +31,10 @@ const MAX_CLOSED_POLL_INTERVAL: Duration = Duration::from_secs(30);
 const ANSWER_MARGIN: Duration = Duration::from_millis(1500);
 /// After a longer time without an answer, the connector may have been back meanwhile.
 const MAX_ANSWER_GAP: Duration = Duration::from_secs(10);
-/// How many of the relays that a shortage report leaves out are dialed for each answer.
-const SHORTAGE_CHECK_COUNT: usize = 2;
+/// An answer holds for this long beyond its query's round trip without queues.
+const CONFIRMATION_MARGIN: Duration = Duration::from_millis(300);
 
-#[derive(Default)]
-pub(super) struct RelayReports {
-    /// The last answer on each link.
-    answers: BTreeMap<LinkId, RelayReport>,
-    /// These outlast the links.
-    answer_times: BTreeMap<Name, Instant>,
-}
-
-impl RelayReports {
-    fn is_refuted(&self, shortage: &ShortageReport) -> bool {
-        self.answer_times.iter().any(|(relay, &answered_at)| shortage.is_refuted_by(relay, answered_at))
-    }
-
-    /// The relay of `link` has sent `answer`. If a stream `is_at_risk`, dials relays that a shortage leaves out. One that
-    /// answers shows a partition, for which no stream is reset.
-    pub fn record_answer(
-        &mut self,
-        now: Instant,
-        network: &mut Network,
-        link: LinkId,
-        answer: &Gossip,
-        is_at_risk: bool,
-    ) {
-        let Some(relay) = network.links.get(link).map(|link| link.peer().name.clone()) else { return };
-        let shortage = answer.relay_shortage.clone().map(|shortage| ShortageReport::new(now, shortage));
-        self.answer_times.insert(relay, now);
-        if let Some(shortage) = shortage.as_ref().filter(|it| is_at_risk && !self.is_refuted(it)) {
-            let relays = network.directory.enrolled_relays().map(|(name, _)| name).filter(|name| {
-                !shortage.is_working(name)
-                    && !network.entries.contains_relay(name)
-                    && network.health.is_dial_due(now, name)
-            });
-            for name in relays.cloned().sample(&mut network.rng, SHORTAGE_CHECK_COUNT) {
-                network.request_entry(now, &name);
-            }
-        }
-        self.answers.retain(|&id, _| network.links.get(id).is_some());
-        self.answers.insert(
-            link,
-            RelayReport { received_at: now, shortage, unreachable_count: answer.unreachable_relays.len() },
-        );
-    }
-
-    /// Returns since when fewer than three relays have worked, by the answers from `oldest_time` on.
-    fn find_shortage(&self, now: Instant, network: &Network, oldest_time: Instant) -> Option<Instant> {
-        let (links, relays): (Vec<_>, Vec<_>) = select_heard_links(now, network).unzip();
-        let has_spare_relay = network.directory.enrolled_relays().nth(PATH_RELAY_COUNT).is_some();
-        // The dials that would refute a report have about a second, which is too short for a client that is itself late.
-        let is_delayed =
-            |&id: &LinkId| network.links.get(id).and_then(|it| it.get_excess_delay(now)) >= Some(MIN_DELAY);
-        if has_spare_relay && (network.jitter.has_long_stall(now) || links.iter().all(is_delayed)) {
-            return None;
-        }
-        let shortages = links.iter().filter_map(|id| self.answers.get(id)).map(|report| {
-            let shortage = report.shortage.as_ref().filter(|_| report.received_at >= oldest_time);
-            shortage.filter(|shortage| !has_spare_relay || !self.is_refuted(shortage))
-        });
-        find_relay_shortage(&relays, shortages, has_spare_relay)
-    }
-}
-
-struct RelayReport {
-    received_at: Instant,
-    shortage: Option<ShortageReport>,
-    unreachable_count: usize,
-}
-
-/// One session's queries, and what the last answer said about its connector.
+/// One session's queries, and what the answers said about its connector.
 #[derive(Default)]
 pub(super) struct ConnectorWatch {
     /// The connector's process, and when its first handshake finished.
@@ -108,22 +43,31 @@ pub(super) struct ConnectorWatch {
     pub subscribed_links: Vec<LinkId>,
     poll_at: Instant,
     answered_at: Instant,
+    /// By the last answer on any link.
     presence: Presence,
-    replica_only_since: Option<Instant>,
-    /// A status that was signed after the failure has a replica. An older one may be that of a relay which has failed
-    /// with the whole site.
-    is_replica_confirmed: bool,
+    /// By the last answer on each link, with when its query was sent.
+    answers: BTreeMap<LinkId, (Presence, Instant)>,
+    has_replica: bool,
+    /// The relays that have had a replica in every answer, while none had the connector.
+    replica_relays: BTreeMap<Name, ReplicaPeriod>,
+}
+
+/// A relay that fails leaves a status behind, so a period needs a new one at both its ends.
+#[derive(Debug, Clone, Copy)]
+struct ReplicaPeriod {
+    since: Instant,
+    signed_at: Instant,
 }
 
 impl ConnectorWatch {
     /// Whether relays have lost the connector, and have had a replica since.
     pub fn is_replica_only(&self) -> bool {
-        self.replica_only_since.is_some()
+        self.has_replica && self.is_connector_absent()
     }
 
     /// Whether no relay has the connector, so that a build would fail.
     pub fn is_connector_absent(&self) -> bool {
-        matches!(self.presence, Presence::Unknown | Presence::Lost { .. })
+        self.presence.is_absent()
     }
 
     /// Whether the session builds no circuit until a notification or an answer shows its connector.
@@ -160,12 +104,23 @@ impl ConnectorWatch {
             && (!network.is_cut_off(now, target, &entry.peer().name) || network.is_site_unreachable(now, target));
         self.subscribed_links.retain(|&other| is_absent && other != link && network.links.get(other).is_some());
         self.subscribed_links.extend(is_subscribed.then_some(link));
+        self.answers.retain(|&other, _| network.links.get(other).is_some());
+        self.answers.insert(link, (self.presence, network.entries.get_query_time(link).unwrap_or_default()));
         let replicas = network.directory.mesh().get_connectors(target.site);
-        let has_replica = |signed_since| replicas.iter().any(|replica| view.is_attached(replica, signed_since));
-        self.is_replica_confirmed = has_replica(outage.failed_at);
-        let since = self.replica_only_since.filter(|_| now - self.answered_at < MAX_ANSWER_GAP);
-        let first_time = if session.is_parked() { now } else { outage.failed_at };
-        self.replica_only_since = (is_absent && has_replica(Instant::ZERO)).then(|| since.unwrap_or(first_time));
+        let attachments: BTreeMap<_, _> = view.select_attachments(replicas).collect();
+        self.has_replica = !attachments.is_empty();
+        // An entry relay that is cut off from a relay does not know what that has.
+        let is_continuous = is_absent && now - self.answered_at < MAX_ANSWER_GAP;
+        self.replica_relays.retain(|relay, _| {
+            is_continuous && (attachments.contains_key(relay) || answer.unreachable_relays.contains(relay))
+        });
+        let since = if session.is_parked() { now } else { outage.failed_at };
+        for (relay, signed_at) in attachments {
+            if is_absent && signed_at > outage.failed_at + DATING_ERROR {
+                let period = ReplicaPeriod { since, signed_at };
+                self.replica_relays.entry(relay.clone()).or_insert(period).signed_at = signed_at;
+            }
+        }
         self.answered_at = now;
         was_absent && !is_absent
     }
@@ -187,12 +142,12 @@ impl ConnectorWatch {
     ) -> Instant {
         let Some(outage) = session.outage().filter(|_| !session.streams.is_empty()) else { return Instant::NEVER };
         // Each entry relay is asked, so that none can withhold the notification alone.
-        let heard_links = select_heard_links(now, network).map(|(id, _)| id);
+        let heard_links = network.select_heard_links(now).map(|(id, _)| id);
         let unsubscribed: Vec<_> = heard_links.filter(|it| !self.subscribed_links.contains(it)).collect();
         // A row of the reset rule counts only while answers keep confirming it.
         let has_reset_row = self.is_replica_only()
             || matches!(self.presence, Presence::Lost { is_closed: true, .. })
-            || reports.answers.values().any(|it| it.shortage.is_some());
+            || reports.has_shortage_report();
         if unsubscribed.is_empty() && self.is_awaiting_connector(network) && (session.is_closed() || !has_reset_row) {
             return Instant::NEVER;
         }
@@ -211,20 +166,63 @@ impl ConnectorWatch {
         };
         links.into_iter().for_each(|link| network.entries.request_statuses(now, link, site, MIN_POLL_INTERVAL / 2));
         // Only a network with at most one relay to spare can be short of relays unnoticed.
-        let unreachable_count = reports.answers.values().map(|it| it.unreachable_count).max().unwrap_or(0);
-        if !session.is_closed()
-            && network.directory.enrolled_relays().nth(PATH_RELAY_COUNT + 1 + unreachable_count).is_none()
-        {
+        let is_short =
+            network.directory.mesh().relay_count() <= PATH_RELAY_COUNT + 1 + reports.get_max_unreachable_count();
+        if !session.is_closed() && (is_short || is_shortage_likely(now, network, session)) {
             network.entries.request_directories(None);
         }
         self.poll_at = now + get_poll_interval(now, session);
         self.poll_at
     }
 
+    /// Asks each heard relay once more when an inference is due, since only answers from that time confirm it. Returns
+    /// when to continue.
+    pub fn request_evidence(
+        &self,
+        now: Instant,
+        network: &mut Network,
+        reports: &RelayReports,
+        (session, site): (&Session, &Name),
+        observations: &Observations,
+    ) -> Instant {
+        let Some(outage) = session.outage() else { return Instant::NEVER };
+        let mut next_time = Instant::NEVER;
+        for inference in observations.select_inferences(outage.failed_at).filter(|it| !it.is_confirmed) {
+            // The check waits for the budget, or for the link of a relay that has answered.
+            if inference.due_at == Instant::NEVER {
+                next_time = next_time.min(now + MIN_POLL_INTERVAL);
+                continue;
+            }
+            for link in network.select_heard_links(now).map(|(id, _)| id).collect::<Vec<_>>() {
+                let is_shortage = inference.reason == Reason::TooFewRelays;
+                let query_at = (inference.due_at - get_answer_lifetime(network, link, is_shortage))
+                    .max(network.check.get_online_time());
+                let queried_at = if is_shortage { reports.get_query_time(link) } else { self.get_query_time(link) };
+                if now < query_at {
+                    next_time = next_time.min(query_at).min(now + MIN_POLL_INTERVAL.max((query_at - now) / 8));
+                } else if queried_at < query_at {
+                    match is_shortage {
+                        true => network.entries.request_directory(link),
+                        false => network.entries.request_new_statuses(link, site),
+                    }
+                    // A relay that has failed too must stop counting as heard.
+                    network.links.check_liveness(now, link);
+                    next_time = next_time.min(now + MIN_POLL_INTERVAL / 3);
+                }
+            }
+        }
+        next_time
+    }
+
+    fn get_query_time(&self, link: LinkId) -> Instant {
+        self.answers.get(&link).map_or(Instant::ZERO, |&(_, queried_at)| queried_at)
+    }
+
+    /// Also starts the dials that check an inference.
     pub fn collect_observations(
         &self,
         now: Instant,
-        network: &Network,
+        network: &mut Network,
         reports: &RelayReports,
         session: &Session,
     ) -> Observations {
@@ -235,90 +233,106 @@ impl ConnectorWatch {
         if session.is_closed() {
             return Observations { end_reason, ..Observations::default() };
         }
-        let oldest_time = now - (get_poll_interval(now, session) + ANSWER_MARGIN);
-        let is_current = self.answered_at >= oldest_time;
-        Observations {
-            end_reason,
-            relay_shortage_since: reports.find_shortage(now, network, oldest_time),
-            connector_closed_at: match self.presence {
-                Presence::Lost { lost_at, is_closed: true } if is_current => Some(lost_at),
-                _ => None,
-            },
-            replica_only_since: self.replica_only_since.filter(|_| is_current && self.is_replica_confirmed),
-        }
-    }
-}
-
-/// What the statuses say about a connector.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-enum Presence {
-    #[default]
-    Attached,
-    /// No relay has it, and none has seen it leave.
-    Unknown,
-    /// No relay has it. `lost_at` is of its last link, and `is_closed` holds for all.
-    Lost { lost_at: Instant, is_closed: bool },
-    /// Another process has its name.
-    Restarted,
-}
-
-/// The statuses of the relays that the entry relays can reach.
-struct StatusView<'a> {
-    now: Instant,
-    statuses: &'a StatusTable,
-    unreachable_relays: &'a [Name],
-}
-
-impl StatusView<'_> {
-    fn get_signing_time(&self, name: &Name) -> Option<Instant> {
-        self.statuses.get_signed(name.as_str(), get_uptime(self.now)).map(|(_, age)| self.now - age)
+        let relay_shortage = check_shortage(now, network, reports, session);
+        let [closed_connector, silent_connector] = self.check_connector(now, network, session).unwrap_or_default();
+        Observations { end_reason, relay_shortage, closed_connector, silent_connector }
     }
 
-    /// Iterates over the signing time and the body of each relay's status.
-    fn select_relays(&self) -> impl Iterator<Item = (Instant, &RelayStatus)> {
-        self.statuses.iter().filter(|status| !self.unreachable_relays.contains(&status.name)).filter_map(|status| {
-            let StatusBody::Relay(body) = &status.body else { return None };
-            Some((self.get_signing_time(&status.name)?, body))
-        })
-    }
-
-    fn is_attached(&self, connector: &Name, signed_since: Instant) -> bool {
-        self.select_relays().any(|(time, body)| time >= signed_since && body.connector_rtts.contains_key(connector))
-    }
-
-    /// `process` has run at `process_seen_at`, and has answered a message that was sent at `answered_at`.
-    fn find_presence(
-        &self,
-        connector: &Name,
-        (process, process_seen_at): (u64, Instant),
-        answered_at: Instant,
-    ) -> Presence {
-        let signed_at = self.get_signing_time(connector).unwrap_or_default();
-        if let Some(StatusBody::Connector(body)) = self.statuses.get(connector.as_str()).map(|status| &status.body)
-            && body.process != process
-            && signed_at > process_seen_at
-        {
-            return Presence::Restarted;
-        }
-        if self.is_attached(connector, Instant::ZERO) {
-            return Presence::Attached;
-        }
-        let losses = self.select_relays().filter_map(|(time, body)| {
-            let loss = body.lost_connectors.get(connector)?;
-            Some((time - Duration::from_millis(loss.age_ms.into()), loss.is_closed))
+    /// Returns the evidence for a closed connector, and for a silent one beside a replica. Without either, the same check
+    /// finds a parked session's connector behind a partition.
+    fn check_connector(&self, now: Instant, network: &mut Network, session: &Session) -> Option<[Option<Evidence>; 2]> {
+        let failed_at = session.outage()?.failed_at;
+        let is_absent = self.is_connector_absent() && now - self.answered_at <= get_max_answer_age(now, session);
+        let presences = network.select_heard_links(now).filter_map(|(id, _)| Some(self.answers.get(&id)?.0));
+        let presences: Vec<_> = presences.collect();
+        let losses = presences.iter().filter_map(|presence| match *presence {
+            Presence::Lost { lost_at, is_closed } => Some((lost_at, is_closed)),
+            _ => None,
         });
-        // A relay remembers a loss although the connector has worked since, through others.
-        let losses: Vec<_> =
-            losses.filter(|&(lost_at, _)| lost_at + DATING_ERROR >= signed_at.max(answered_at)).collect();
-        let is_closed = losses.iter().all(|&(_, is_closed)| is_closed);
-        losses.into_iter().max().map_or(Presence::Unknown, |(lost_at, _)| Presence::Lost { lost_at, is_closed })
+        let closed_at = losses.clone().max().map(|(lost_at, _)| lost_at).filter(|_| losses.clone().all(|it| it.1));
+        let is_recent = |it: &&ReplicaPeriod| now - it.signed_at < REPLICA_STATUS_INTERVAL * 3 / 2;
+        let replica_since = self.replica_relays.values().filter(is_recent).map(|period| period.since).min();
+        let start_times = [closed_at, replica_since].map(|since| since.filter(|_| is_absent));
+        let priority = match start_times {
+            [None, None]
+                if !session.is_parked() || session.streams.is_empty() || network.attempts.is_congested(now) =>
+            {
+                return None;
+            }
+            [None, None] => Priority::Spare,
+            _ => Priority::Urgent,
+        };
+        let directory = network.directory.clone();
+        let suspects = network.list_connector_suspects(now, &directory, session.peer.as_ref());
+        network.dial_suspects(now, failed_at, &suspects, priority);
+        let is_disputed = presences.iter().any(|presence| !presence.is_absent());
+        let checked_at =
+            if is_disputed { Instant::NEVER } else { network.check.get_end_time(now, failed_at, &suspects) };
+        let confirmed_until = get_confirmation_end(now, network, false, |link| self.get_query_time(link));
+        Some(start_times.map(|since| Some(Evidence { since: since?, checked_at, confirmed_until })))
     }
 }
 
-fn select_heard_links(now: Instant, network: &Network) -> impl Iterator<Item = (LinkId, &Name)> {
-    let heard =
-        network.links.iter().filter(move |(_, it)| it.is_welcomed() && it.get_health(now) == LinkHealth::Responsive);
-    heard.map(|(id, link)| (id, &link.peer().name))
+/// Returns the evidence for a shortage of relays. Its check starts at the first suspicion, which can precede any report.
+fn check_shortage(now: Instant, network: &mut Network, reports: &RelayReports, session: &Session) -> Option<Evidence> {
+    let (failed_at, directory) = (session.outage()?.failed_at, network.directory.clone());
+    let mut since = reports.find_shortage(now, network, get_max_answer_age(now, session));
+    let mut checked_at = Instant::ZERO;
+    if directory.mesh().relay_count() > PATH_RELAY_COUNT
+        && (since.is_some() || is_shortage_likely(now, network, session))
+    {
+        let suspects = network.list_suspects(now, &directory, None, |relay| !reports.is_reported_working(relay));
+        network.dial_suspects(
+            now,
+            failed_at,
+            &suspects,
+            if since.is_some() { Priority::Urgent } else { Priority::Optional },
+        );
+        checked_at = network.check.get_end_time(now, failed_at, &suspects);
+        // A client that was offline or stalled at the time of the failure takes a whole row's time for its check.
+        since = since.map(|since| since.max(network.check.get_online_time()));
+    }
+    let confirmed_until = get_confirmation_end(now, network, true, |link| reports.get_query_time(link));
+    Some(Evidence { since: since?, checked_at, confirmed_until })
+}
+
+/// Whether relays' failures have ended every subflow, few relays answer, and a check that waited for a report would be late.
+fn is_shortage_likely(now: Instant, network: &Network, session: &Session) -> bool {
+    let Some(outage) = session.outage().filter(|_| !session.streams.is_empty()) else { return false };
+    let links = || network.select_heard_links(now).filter_map(|(id, _)| network.links.get(id));
+    let Some(rtt) = links().filter_map(|link| link.min_rtt()).min() else { return false };
+    let deadline = outage.failed_at + RESUME_TIMEOUT;
+    matches!(outage.cause.reason, Reason::RelayLinkLost | Reason::ClientLinkLost | Reason::ClientLinkSilent)
+        && (deadline - 2 * network.check.get_dial_timeout(now, rtt)..deadline).contains(&now)
+        && network.check.get_online_time() <= outage.failed_at
+        && !network.attempts.is_congested(now)
+        && session.subflows.iter().all(|subflow| subflow.is_suspect())
+        && links().filter(|link| link.last_received_at() >= outage.noticed_at).count() < PATH_RELAY_COUNT
+}
+
+/// Returns until when the answers of all heard relays hold. Those from before this client's last outage or stall do not.
+fn get_confirmation_end(
+    now: Instant,
+    network: &Network,
+    is_shortage: bool,
+    get_query_time: impl Fn(LinkId) -> Instant,
+) -> Instant {
+    let end_times = network.select_heard_links(now).map(|(link, _)| match get_query_time(link) {
+        time if time < network.check.get_online_time() => Instant::ZERO,
+        time => time + get_answer_lifetime(network, link, is_shortage),
+    });
+    end_times.min().unwrap_or_default()
+}
+
+/// Returns for how long after its query an answer on `link` holds. During a shortage, a link's one query at a time may
+/// be a build's, so the last answer before any moment can be two round trips old.
+fn get_answer_lifetime(network: &Network, link: LinkId, is_shortage: bool) -> Duration {
+    let rtt = network.links.get(link).and_then(|link| link.min_rtt()).unwrap_or(UNKNOWN_RTT);
+    CONFIRMATION_MARGIN + rtt.min(MAX_POLL_INTERVAL / 2) * if is_shortage { 2 } else { 1 }
+}
+
+fn get_max_answer_age(now: Instant, session: &Session) -> Duration {
+    get_poll_interval(now, session) + ANSWER_MARGIN
 }
 
 fn get_poll_interval(now: Instant, session: &Session) -> Duration {

@@ -14,6 +14,9 @@ use crate::Instant;
 const FULL_OVERLAP: f64 = 16.0;
 /// For another relay of its region, for a relay of a late circuit, and for one that only another entry has lost.
 const PARTIAL_SHARE: f64 = 0.25;
+/// For a relay that is isolated, or that the path's entry says it cannot reach. In a partition, the relays that work have
+/// reported many failures, and must still be rated below it.
+const UNREACHABLE_SHARE: f64 = 8.0;
 /// For each failure that a relay has reported beyond its first. One that cannot hear reports all its neighbors.
 const REPORTER_SHARE: f64 = 1.5;
 /// The same for the reports of its region about other regions, which may be a partition.
@@ -29,6 +32,8 @@ pub(super) struct RiskView<'a> {
     pub health: &'a HealthTable,
     /// The entry relays with a responsive link, and when each was last heard.
     pub heard_entries: Vec<(&'a Name, Instant)>,
+    /// The entry relays that reach too few others for a path. What they report is about themselves.
+    pub isolated_entries: Vec<&'a Name>,
     /// The other entry relays, whose reply is late.
     pub late_entries: Vec<&'a Name>,
     /// For an attempt that streams wait for: the relays of each of the session's late circuits.
@@ -51,7 +56,10 @@ impl RiskView<'_> {
         let listers: Vec<_> = lists.map(|(lister, _)| lister).filter(|it| self.is_relevant(entry, Some(it))).collect();
         let is_listed = !listers.is_empty() && self.heard_entries.iter().all(|(heard, _)| *heard != relay);
         // An entry relay's own list is nearer to the path than another's, but there is none before its link.
-        let is_down = self.late_entries.contains(&relay) || listers.contains(&entry) || (is_listed && relay == entry);
+        let is_down = self.late_entries.contains(&relay)
+            || self.isolated_entries.contains(&relay)
+            || listers.contains(&entry)
+            || (is_listed && relay == entry);
         let is_failure = |it: &Observation| it.to == *relay && self.is_relevant(entry, it.from.as_ref());
         let is_suspect = |it: &Observation| match it.symptom {
             Symptom::Isolated => self.share_region(&it.to, relay),
@@ -63,7 +71,11 @@ impl RiskView<'_> {
         let suspicions = self.health.select_records(self.now).filter(|(it, _)| is_suspect(it)).map(|(it, record)| {
             if it.symptom == Symptom::Slow && record.get_weight(self.now) > PARTIAL_SHARE { 2 } else { 1 }
         });
-        let listed_share = if is_down { 1.0 } else { f64::from(is_listed) * PARTIAL_SHARE };
+        let listed_share = match is_down {
+            true if listers.contains(&entry) || self.isolated_entries.contains(&relay) => UNREACHABLE_SHARE,
+            true => 1.0,
+            false => f64::from(is_listed) * PARTIAL_SHARE,
+        };
         Risk {
             failure_overlap: self.late_circuits.as_ref().map_or(0, |late_circuits| {
                 (FULL_OVERLAP * (listed_share + self.sum_shares(entry, relay, late_circuits))) as u16
@@ -120,6 +132,9 @@ impl RiskView<'_> {
 
     /// Whether what `reporter` says bears on a path from `entry`. In a partition, it describes the side that works.
     fn is_relevant(&self, entry: &Name, reporter: Option<&Name>) -> bool {
+        if reporter.is_some_and(|reporter| reporter != entry && self.isolated_entries.contains(&reporter)) {
+            return false;
+        }
         reporter.filter(|reporter| !self.share_region(reporter, entry)).is_none_or(|reporter| {
             let region = self.summarize_region(reporter);
             !region.has_isolated_entry && (self.late_circuits.is_none() || region.report_weight < PARTIAL_SHARE)
@@ -174,6 +189,7 @@ mod tests {
             get_region: Box::new(|relay| regions.iter().find(|region| relay.as_str().starts_with(region.as_str()))),
             health,
             heard_entries: vec![(&entry, now)],
+            isolated_entries: Vec::new(),
             late_entries: Vec::new(),
             regions: RefCell::default(),
             late_circuits: Some(late_circuits.iter().map(|relays| relays.as_slice()).collect()),

@@ -47,10 +47,9 @@ pub(super) struct SessionState {
 }
 
 impl SessionState {
-    /// Exclusions apply only until the session has a connector.
-    pub fn get_target(&self, session: &Session) -> SiteTarget<'_> {
-        let excluded_connectors = if session.peer.is_some() { &[] } else { self.excluded_connectors.as_slice() };
-        SiteTarget { site: &self.route.site, excluded_connectors }
+    pub fn get_target<'a>(&'a self, session: &'a Session) -> SiteTarget<'a> {
+        let (site, excluded_connectors) = (&self.route.site, &self.excluded_connectors);
+        SiteTarget { site, excluded_connectors, connector: session.peer.as_ref() }
     }
 }
 
@@ -227,12 +226,13 @@ impl Client {
             state.watch.clear_outage();
             return idle_at;
         }
-        let observations = state.watch.collect_observations(now, &self.network, &self.relay_reports, session);
+        let observations = state.watch.collect_observations(now, &mut self.network, &self.relay_reports, session);
         match self.engine.review_outage(now, key, &observations) {
             Ok(review_at) => {
                 let (session, has_build) = ((&*self.engine.sessions[key], &state.route.site), !state.builds.is_empty());
-                let poll_at =
-                    state.watch.request_answers(now, &mut self.network, &self.relay_reports, session, has_build);
+                let (network, reports) = (&mut self.network, &self.relay_reports);
+                let poll_at = state.watch.request_answers(now, network, reports, session, has_build);
+                let poll_at = poll_at.min(state.watch.request_evidence(now, network, reports, session, &observations));
                 review_at.min(idle_at).min(poll_at)
             }
             Err(reason) => {
@@ -259,8 +259,7 @@ impl Client {
 
     /// Passes an answer of the entry relay of `link` to the sessions in an outage.
     pub(super) fn record_observations(&mut self, now: Instant, link: LinkId, answer: &Gossip) {
-        let is_at_risk = self.engine.sessions.values().any(|it| it.outage().is_some() && !it.streams.is_empty());
-        self.relay_reports.record_answer(now, &mut self.network, link, answer, is_at_risk);
+        self.relay_reports.record_answer(now, &self.network, link, answer);
         let sites = self.network.entries.list_queried_sites(link);
         for (key, state) in self.sessions.iter_mut().filter(|(key, _)| self.engine.sessions[*key].outage().is_some()) {
             let (session, mut watch) = (&self.engine.sessions[key], std::mem::take(&mut state.watch));

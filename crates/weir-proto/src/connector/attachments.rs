@@ -12,12 +12,13 @@ use weir_directory::{
     AdmissionError, ConnectorStatus, Directory, DirectoryError, Name, Scope, SignedStatus, Status, StatusBody,
 };
 
-use super::{Connector, ConnectorShared, LinkCircuitKey};
+use super::{Connector, ConnectorShared, LinkCircuitKey, TICK_INTERVAL};
 use crate::{
     Instant,
     endpoint::{
-        reset_rule::{Observations, ShortageReport, find_relay_shortage},
-        timeouts::UNKNOWN_RTT,
+        relay_check::{MIN_STALL, RelayCheck, Suspect},
+        reset_rule::{Evidence, Observations, ShortageReport, find_relay_shortage},
+        timeouts::{RESUME_TIMEOUT, UNKNOWN_RTT},
     },
     gossip::{MAX_GOSSIP_SIZE, STATUS_REFRESH_INTERVAL},
     link::{Dial, Link, LinkId, LinkOptions, SERVER_HEARTBEAT, credit::CreditPolicy},
@@ -43,6 +44,11 @@ pub(super) struct Attachments {
     /// The highest sequence of this connector's statuses that a relay has shown.
     held_sequence: u64,
     last_refusal: Option<CloseReason>,
+    pub check: RelayCheck,
+    /// When `collect_observations` last ran.
+    observed_at: Instant,
+    /// When three relays were last heard at once.
+    path_heard_at: Instant,
 }
 
 struct RelayState {
@@ -53,6 +59,12 @@ struct RelayState {
     answered_at: Instant,
     /// From its last gossip.
     shortage: Option<ShortageReport>,
+    /// By its last gossip, it reaches too few relays for a path. Its links stay, so that it can say when that ends.
+    is_isolated: bool,
+    /// The check has asked for a dial, which has not started.
+    needs_check_dial: bool,
+    /// The lowest RTT of its first link, and how much longer that link's last ping took.
+    delays: (Duration, Duration),
     /// The relay has closed its last link only because this connector's credential was outdated.
     needs_renewal: bool,
     /// The relay has closed its last link because this connector is revoked.
@@ -95,6 +107,10 @@ impl RelayState {
 
     fn has_usable_link(&self) -> bool {
         self.links.iter().flatten().any(LinkState::is_usable)
+    }
+
+    fn is_heard(&self, now: Instant) -> bool {
+        self.has_usable_link() && now - self.answered_at <= MAX_ANSWER_AGE + self.delays.0
     }
 
     fn find_index(&self, worker_index: u8, id: LinkId) -> Option<usize> {
@@ -155,19 +171,76 @@ impl Attachments {
         is_short.then(|| RelayShortage { working_relays: linked.cloned().collect(), age_ms: 0 })
     }
 
-    /// Returns what the relays have said that concerns every session.
-    pub fn collect_observations(&self, now: Instant, directory: Option<&Directory>) -> Observations {
+    /// Returns what is known that concerns every session. It runs on each tick, and starts the dials that check it.
+    pub fn collect_observations(&mut self, now: Instant, shared: &ConnectorShared, rng: &mut StdRng) -> Observations {
         // One relay with a wrong directory must not end anything. Every network has this many.
         let is_revoked = self.relays.values().filter(|relay| relay.has_revoked).count() >= PATH_RELAY_COUNT
             && !self.relays.values().any(RelayState::has_usable_link);
-        let heard = self.relays.iter().filter(|(_, it)| it.has_usable_link() && now - it.answered_at <= MAX_ANSWER_AGE);
-        let names: Vec<_> = heard.clone().map(|(name, _)| name).collect();
-        let reports = heard.map(|(_, relay)| relay.shortage.as_ref());
-        let has_spare_relay = directory.is_none_or(|it| it.enrolled_relays().nth(PATH_RELAY_COUNT).is_some());
         Observations {
             end_reason: is_revoked.then_some(Reason::Refused(AdmissionError::Revoked)),
-            relay_shortage_since: find_relay_shortage(&names, reports, has_spare_relay),
+            relay_shortage: self.check_shortage(now, shared, rng),
             ..Observations::default()
+        }
+    }
+
+    fn check_shortage(&mut self, now: Instant, shared: &ConnectorShared, rng: &mut StdRng) -> Option<Evidence> {
+        let heard: BTreeMap<_, _> = self.relays.iter().filter(|(_, relay)| relay.is_heard(now)).collect();
+        let has_stalled = now - std::mem::replace(&mut self.observed_at, now) >= TICK_INTERVAL + MIN_STALL;
+        self.check.update_contact(now, !heard.is_empty(), has_stalled);
+        if heard.len() >= PATH_RELAY_COUNT {
+            self.path_heard_at = now;
+        }
+        let (directory, online_at) = (shared.get_directory()?, self.check.get_online_time());
+        let has_spare_relay = directory.mesh().relay_count() > PATH_RELAY_COUNT;
+        let names: Vec<_> = heard.keys().copied().collect();
+        let since = find_relay_shortage(&names, heard.values().map(|relay| relay.shortage.as_ref()), has_spare_relay);
+        // A report is sent when it changes, so a pong shows that it still held at the ping.
+        let pinged_at = heard.values().map(|relay| relay.answered_at).min().filter(|&time| time >= online_at)?;
+        let (rtt, excess_delay) =
+            heard.values().map(|relay| relay.delays).reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)))?;
+        let confirmed_until = pinged_at + MAX_ANSWER_AGE + rtt;
+        // The relays that a connector stops hearing have failed, unless a queue of its own delays those that it hears too.
+        let is_likely = heard.len() < PATH_RELAY_COUNT
+            && shared.config.relay_count > PATH_RELAY_COUNT
+            && (online_at..).contains(&self.path_heard_at)
+            && now - self.path_heard_at < RESUME_TIMEOUT
+            && excess_delay < MIN_STALL;
+        if !has_spare_relay || (since.is_none() && !is_likely) {
+            return since.map(|since| Evidence { since, checked_at: Instant::ZERO, confirmed_until });
+        }
+        let relays = directory.enrolled_relays().filter(|(name, _)| !heard.contains_key(name));
+        let suspects = relays.map(|(name, entry)| {
+            let rtt = self.region_rtts.get(&entry.region).copied().unwrap_or(UNKNOWN_RTT).max(rtt);
+            Suspect { name, region: &entry.region, rtt, has_connector: false }
+        });
+        let (suspects, failed_at): (Vec<_>, _) = (suspects.collect(), since.unwrap_or(self.path_heard_at));
+        self.check.record_excess_delay(now, excess_delay);
+        self.dial_suspects(now, failed_at, &suspects, shared, rng);
+        let checked_at = self.check.get_end_time(now, failed_at, &suspects);
+        // A connector that was offline or stalled at the time of the failure takes a whole row's time for its check.
+        Some(Evidence { since: since?.max(online_at), checked_at, confirmed_until })
+    }
+
+    /// Starts the dials that the check needs now, whatever their relays' backoff.
+    fn dial_suspects(
+        &mut self,
+        now: Instant,
+        failed_at: Instant,
+        suspects: &[Suspect<'_>],
+        shared: &ConnectorShared,
+        rng: &mut StdRng,
+    ) {
+        // A relay is dialed again only when its link has been found silent.
+        let is_dialable = |it: &Suspect<'_>| self.relays.get(it.name).is_some_and(|relay| !relay.has_usable_link());
+        let suspects: Vec<_> = suspects.iter().copied().filter(is_dialable).collect();
+        while let Some(name) = self.check.select_relay(now, failed_at, &suspects, rng)
+            && let Some(relay) = self.relays.get_mut(name)
+        {
+            // A pending dial waits out TCP's doubled timeouts. Its worker closes it, and then dials again.
+            relay.links.iter_mut().flatten().for_each(|link| link.must_close = true);
+            (relay.needs_check_dial, self.check_at) = (true, now);
+            self.check.record_dial(now, name);
+            shared.wake_workers();
         }
     }
 
@@ -184,7 +257,8 @@ impl Attachments {
         }
         // While too few relays are attached, streams cannot wait for the dials of failed ones to turn out slow.
         // Beyond `relay_count`, a replacement would be closed as surplus as soon as it is attached, and be dialed again.
-        if self.relays.values().filter(|relay| relay.is_attached()).count() < PATH_RELAY_COUNT.min(relay_count) {
+        let attached = self.relays.values().filter(|relay| relay.is_attached() && !relay.is_isolated);
+        if attached.count() < PATH_RELAY_COUNT.min(relay_count) {
             let mut replacements = self.select_relays(now, &directory, relay_count, false, rng);
             replacements.retain(|name| !selected.contains(name));
             selected.extend(replacements);
@@ -194,13 +268,14 @@ impl Attachments {
         self.check_at = if is_complete { now + SETTLED_CHECK_INTERVAL } else { now };
         let mut has_changed = false;
         // A relay's status lists this connector while any of its workers has a link, so every worker needs one.
-        let in_use = self.relays.iter().filter(|(_, relay)| !relay.is_draining && relay.has_usable_link());
+        let in_use =
+            self.relays.iter().filter(|(_, it)| it.needs_check_dial || (!it.is_draining && it.has_usable_link()));
         let in_use: Vec<_> = in_use.map(|(name, _)| name.clone()).collect();
         for name in selected.iter().chain(&in_use) {
             has_changed |= self.assign_missing_links(now, name, shared.config.worker_count);
         }
         self.relays.retain(|name, relay| {
-            let is_unused = relay.links.iter().flatten().all(|link| !link.has_circuits);
+            let is_unused = !relay.is_isolated && relay.links.iter().flatten().all(|link| !link.has_circuits);
             let is_listed = directory.get_node(name.as_str()).is_some();
             if !is_listed || (is_settled && is_unused && !selected.contains(name) && relay.is_attached()) {
                 for link in relay.links.iter_mut().flatten() {
@@ -215,13 +290,15 @@ impl Attachments {
     /// The nearest relays carry the most, so each relay's own links are spread first. Returns whether any was missing.
     fn assign_missing_links(&mut self, now: Instant, name: &Name, worker_count: u8) -> bool {
         let mut has_assigned = false;
-        while let Some(relay) = self.relays.get(name).filter(|relay| relay.backoff.is_due(now))
+        while let Some(relay) =
+            self.relays.get(name).filter(|relay| relay.backoff.is_due(now) || relay.needs_check_dial)
             && let Some(index) = relay.links.iter().position(Option::is_none)
         {
             let count_all = |worker_index| self.relays.values().map(|it| it.count_links(worker_index)).sum::<usize>();
             let worker_index = (0..worker_count).min_by_key(|&it| (relay.count_links(it), count_all(it))).unwrap_or(0);
             let link = LinkState { worker_index, created_at: now, ..LinkState::default() };
-            self.relays.get_mut(name).expect("it was found above").links[index] = Some(link);
+            let relay = self.relays.get_mut(name).expect("it was found above");
+            (relay.links[index], relay.needs_check_dial) = (Some(link), false);
             has_assigned = true;
         }
         has_assigned
@@ -243,6 +320,9 @@ impl Attachments {
                 backoff: Backoff::default(),
                 answered_at: Instant::ZERO,
                 shortage: None,
+                is_isolated: false,
+                needs_check_dial: false,
+                delays: Default::default(),
                 needs_renewal: false,
                 has_revoked: false,
                 is_draining: false,
@@ -255,7 +335,7 @@ impl Attachments {
             let rtt = self.region_rtts.get(&entry.region).copied().unwrap_or(UNKNOWN_RTT);
             // A relay in use gets a margin, so that noise in the measurements moves nothing.
             let cost = match first_link {
-                _ if relay.is_draining => continue,
+                _ if relay.is_draining || relay.is_isolated => continue,
                 _ if !includes_failed && relay.backoff.failure_count() > 0 && !relay.is_attached() => continue,
                 Some(link) if link.is_welcomed || now - link.created_at < SLOW_DIAL + 4 * rtt.min(SLOW_DIAL) => {
                     rtt * 4 / 5
@@ -289,7 +369,13 @@ impl Connector {
         for (name, relay) in &mut attachments.relays {
             for (relay_worker_index, slot) in relay.links.iter_mut().enumerate() {
                 let Some(link) = slot.as_mut().filter(|link| link.worker_index == self.worker_index) else { continue };
-                link.id = link.id.or_else(|| self.dial_link(now, name, relay_worker_index as u8));
+                if link.id.is_none() && !link.must_close {
+                    link.id = self.dial_link(now, name, relay_worker_index as u8);
+                    attachments.check.record_dial(now, name);
+                }
+                if let Some(link) = link.id.and_then(|id| self.links.get(id)).filter(|_| relay_worker_index == 0) {
+                    relay.delays = link.min_rtt().zip(link.get_excess_delay(now)).unwrap_or_default();
+                }
                 let answered_at = link.id.and_then(|id| self.links.get(id)?.get_answered_ping_time());
                 relay.answered_at = relay.answered_at.max(answered_at.unwrap_or_default());
                 match link.id {
@@ -341,8 +427,9 @@ impl Connector {
     }
 
     pub(super) fn handle_welcome(&mut self, now: Instant, id: LinkId, worker_count: u8) {
-        let Some(name) = self.links.get(id).map(|link| &link.peer().name) else { return };
+        let Some((name, dialed_at)) = self.links.get(id).map(|it| (&it.peer().name, it.created_at())) else { return };
         let mut attachments = self.shared.attachments.lock();
+        attachments.check.record_answer(now, name, dialed_at);
         let Some(relay) = attachments.relays.get_mut(name) else { return };
         relay.find_link(self.worker_index, id).into_iter().for_each(|link| link.is_welcomed = true);
         if relay.find_index(self.worker_index, id) != Some(0) {
@@ -369,10 +456,18 @@ impl Connector {
         }
         let mut attachments = self.shared.attachments.lock();
         attachments.check_at = now;
+        match reason {
+            _ if link.is_welcomed() => {}
+            CloseReason::Idle if !is_remote => attachments.check.cancel_dial(name, link.created_at()),
+            CloseReason::Unavailable { .. } | CloseReason::Refused(_) => {
+                attachments.check.record_answer(now, name, link.created_at());
+            }
+            _ => {}
+        }
         let Some(relay) = attachments.relays.get_mut(name) else { return };
         relay.find_index(self.worker_index, id).into_iter().for_each(|index| relay.links[index] = None);
         if relay.links.iter().all(Option::is_none) {
-            (relay.links, relay.is_draining, relay.shortage) = (vec![None], false, None);
+            (relay.links, relay.is_draining, relay.is_isolated, relay.shortage) = (vec![None], false, false, None);
         }
         relay.has_revoked = reason == CloseReason::Refused(AdmissionError::Revoked);
         relay.needs_renewal =
@@ -411,6 +506,7 @@ impl Connector {
         if let Some(relay) = attachments.relays.get_mut(&name) {
             relay.is_draining |= gossip.is_draining;
             relay.shortage = gossip.relay_shortage.map(|shortage| ShortageReport::new(now, shortage));
+            relay.is_isolated = !gossip.unreachable_relays.is_empty();
             let own_version = directory.as_ref().map_or(0, |directory| directory.version());
             relay.outdated_version = Some(gossip.directory_version).filter(|&version| version < own_version);
             attachments.check_at = now;

@@ -7,18 +7,21 @@ use weir_directory::Name;
 use super::{Connector, ConnectorSession, parking::ParkedSession, sweeps::Sweep};
 use crate::{
     Instant,
-    endpoint::{Session, timeouts::RECONNECT_TIMEOUT},
+    endpoint::{Session, reset_rule::Observations, timeouts::RECONNECT_TIMEOUT},
     wire::{EndedSession, Lease, Reason},
 };
 
 impl Connector {
     /// Lets every session decide again when the relays start to report a reason for a reset.
     pub(super) fn update_observations(&mut self, now: Instant) {
-        let directory = self.shared.get_directory();
-        let current = self.shared.attachments.lock().collect_observations(now, directory.as_deref());
+        let current = self.shared.attachments.lock().collect_observations(now, &self.shared, &mut self.rng);
         let previous = std::mem::replace(&mut *self.shared.observations.lock(), current);
+        // A session that has seen an inference reviews it at its time, unless that has passed or was unknown.
+        let get_due_time = |it: &Observations| it.select_inferences(Instant::ZERO).map(|it| it.due_at).min();
+        let has_lapsed = previous.relay_shortage.is_none_or(|it| it.confirmed_until <= now);
+        let is_sooner = |time| time < Instant::NEVER && (has_lapsed || Some(time) < get_due_time(&previous));
         if (current.end_reason.is_some() && previous.end_reason.is_none())
-            || (current.relay_shortage_since.is_some() && previous.relay_shortage_since.is_none())
+            || get_due_time(&current).is_some_and(is_sooner)
         {
             self.sweeps.start_sweep(Sweep::Lease);
         }

@@ -361,6 +361,10 @@ impl Node for Connector {
         Ok(())
     }
 
+    fn handle_descriptor_shortage(&mut self, now: Instant) {
+        self.shared.attachments.lock().check.discard_dials(now);
+    }
+
     fn handle_link_event(&mut self, now: Instant, id: LinkId, event: LinkEvent<LinkCircuitKey>) {
         if let LinkEvent::Closed { link, reason, is_remote } = event {
             let teardown = link.create_teardown(now, Reason::ConnectorLinkLost, reason);

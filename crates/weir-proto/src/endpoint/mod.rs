@@ -7,6 +7,7 @@ mod block_queue;
 mod circuit;
 mod memory;
 mod receive_half;
+pub(crate) mod relay_check;
 mod report;
 pub(crate) mod reset_rule;
 mod ring_buffer;

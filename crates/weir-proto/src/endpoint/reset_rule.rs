@@ -8,7 +8,9 @@
 //! | The connector is silent while a replica of its site is attached | After 30 s |
 //! | Anything else | When the lease ends |
 //!
-//! Each observation is another node's positive statement. Silence is none, and neither is a failed dial or build.
+//! The three middle rows are inferences from what relays say, and a relay can be behind a partition or answer from the
+//! past. So each needs [`Evidence`]: a finished [`super::relay_check`], and answers from the time of the reset. Without
+//! both, the stream is kept until it has them.
 
 use std::time::Duration;
 
@@ -24,34 +26,66 @@ use crate::{
 const HOLD_MARGIN: Duration = Duration::from_secs(2);
 /// A relay's report dates a failure up to this much too late, since its age leaves out the time in transit.
 pub(crate) const DATING_ERROR: Duration = Duration::from_secs(1);
+/// From the dated failure. Resumption needs a relay's return, so the rest of the 5 s is left for late timers and answers.
+const SHORTAGE_TIMEOUT: Duration = Duration::from_millis(4200);
 const SILENT_CONNECTOR_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// What this end has gathered for one inferred row.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Evidence {
+    /// Since when the row has been true.
+    pub since: Instant,
+    /// When this end's own dials to the relays that are said to have failed will have failed too.
+    pub checked_at: Instant,
+    /// The latest time for which the relays' last answers still hold. It counts from the query, which may have been queued.
+    pub confirmed_until: Instant,
+}
 
 /// What is known about an interrupted session now. An observation that has stopped being true is `None`.
 #[derive(Debug, Clone, Copy, Default)]
 pub(crate) struct Observations {
     /// Why the session cannot resume even if a path exists.
     pub end_reason: Option<Reason>,
-    pub relay_shortage_since: Option<Instant>,
-    pub connector_closed_at: Option<Instant>,
-    /// Since when a replica has been attached while the session's connector has not.
-    pub replica_only_since: Option<Instant>,
+    pub relay_shortage: Option<Evidence>,
+    pub closed_connector: Option<Evidence>,
+    /// A replica is attached while the session's connector is not.
+    pub silent_connector: Option<Evidence>,
+}
+
+/// An inferred row that is true now.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Inference {
+    pub reason: Reason,
+    pub due_at: Instant,
+    /// Otherwise the row waits for newer answers.
+    pub is_confirmed: bool,
+}
+
+impl Observations {
+    /// Iterates over the inferred rows for a session that has been interrupted since `failed_at`.
+    pub fn select_inferences(&self, failed_at: Instant) -> impl Iterator<Item = Inference> + use<> {
+        let rows = [
+            (self.relay_shortage, Reason::TooFewRelays, DATING_ERROR, SHORTAGE_TIMEOUT),
+            (self.closed_connector, Reason::ConnectorClosed, DATING_ERROR, RESUME_TIMEOUT),
+            (self.silent_connector, Reason::ConnectorSilent, Duration::ZERO, SILENT_CONNECTOR_TIMEOUT + HOLD_MARGIN),
+        ];
+        rows.into_iter().filter_map(move |(evidence, reason, dating_error, timeout)| {
+            let Evidence { since, checked_at, confirmed_until } = evidence?;
+            let due_at = checked_at.max(failed_at.max(since - dating_error) + timeout);
+            Some(Inference { reason, due_at, is_confirmed: confirmed_until >= due_at })
+        })
+    }
 }
 
 /// Returns when and why a stream that has been interrupted since `failed_at` is reset, unless it resumes first.
 pub(crate) fn select_reset(failed_at: Instant, lease: Lease, observations: &Observations) -> (Instant, Reason) {
-    let get_deadline = |observed_at: Instant| failed_at.max(observed_at - DATING_ERROR) + RESUME_TIMEOUT;
-    let rows = [
-        observations.end_reason.map(|reason| (Instant::ZERO, reason)),
-        observations.relay_shortage_since.map(|since| (get_deadline(since), Reason::TooFewRelays)),
-        observations.connector_closed_at.map(|closed_at| (get_deadline(closed_at), Reason::ConnectorClosed)),
-        observations
-            .replica_only_since
-            .map(|since| (since + SILENT_CONNECTOR_TIMEOUT + HOLD_MARGIN, Reason::ConnectorSilent)),
-    ];
+    let end = observations.end_reason.map(|reason| (Instant::ZERO, reason));
+    let inferences = observations.select_inferences(failed_at).filter(|it| it.is_confirmed);
     // The shortest lease promises a reset within its time, and any other that none comes sooner.
     let hold = if lease == Lease::MIN { RESUME_TIMEOUT } else { lease.duration().saturating_add(HOLD_MARGIN) };
     let lease_end = (failed_at + hold, Reason::LeaseExpired);
-    rows.into_iter().flatten().chain([lease_end]).min_by_key(|&(reset_at, _)| reset_at).unwrap_or(lease_end)
+    let rows = end.into_iter().chain(inferences.map(|it| (it.due_at, it.reason))).chain([lease_end]);
+    rows.min_by_key(|&(reset_at, _)| reset_at).unwrap_or(lease_end)
 }
 
 /// A relay's [`RelayShortage`], dated by this endpoint's clock.
@@ -102,6 +136,10 @@ mod tests {
         Instant::from_micros(milliseconds * 1000)
     }
 
+    fn create_evidence(since_ms: u64) -> Option<Evidence> {
+        Some(Evidence { since: get_time(since_ms), checked_at: Instant::ZERO, confirmed_until: Instant::NEVER })
+    }
+
     fn select_default_reset(observations: Observations) -> (Instant, Reason) {
         select_reset(FAILED_AT, Lease::DEFAULT, &observations)
     }
@@ -109,16 +147,19 @@ mod tests {
     #[test]
     fn an_end_resets_at_once_whatever_else_is_observed() {
         for reason in [Reason::StreamUnknown, Reason::ClientRestarted, Reason::Refused(AdmissionError::Revoked)] {
-            let observations =
-                Observations { end_reason: Some(reason), connector_closed_at: Some(FAILED_AT), ..Default::default() };
+            let observations = Observations {
+                end_reason: Some(reason),
+                closed_connector: create_evidence(100_000),
+                ..Default::default()
+            };
             assert_eq!(select_default_reset(observations), (Instant::ZERO, reason));
         }
     }
 
     #[test]
     fn too_few_relays_reset_within_5_seconds_of_the_later_failure() {
-        for (since_ms, expected_ms) in [(0, 104_500), (100_700, 104_500), (300_000, 303_500)] {
-            let observations = Observations { relay_shortage_since: Some(get_time(since_ms)), ..Default::default() };
+        for (since_ms, expected_ms) in [(0, 104_200), (100_700, 104_200), (300_000, 303_200)] {
+            let observations = Observations { relay_shortage: create_evidence(since_ms), ..Default::default() };
             assert_eq!(select_default_reset(observations), (get_time(expected_ms), Reason::TooFewRelays));
         }
     }
@@ -126,7 +167,7 @@ mod tests {
     #[test]
     fn a_closed_connector_resets_within_5_seconds_of_the_later_failure() {
         for (closed_ms, expected_ms) in [(0, 104_500), (100_700, 104_500), (300_000, 303_500)] {
-            let observations = Observations { connector_closed_at: Some(get_time(closed_ms)), ..Default::default() };
+            let observations = Observations { closed_connector: create_evidence(closed_ms), ..Default::default() };
             assert_eq!(select_default_reset(observations), (get_time(expected_ms), Reason::ConnectorClosed));
         }
     }
@@ -134,8 +175,27 @@ mod tests {
     #[test]
     fn a_silent_connector_resets_30_seconds_after_a_replica_is_first_seen_without_it() {
         for (since_ms, expected_ms) in [(100_000, 132_000), (700_000, 732_000)] {
-            let observations = Observations { replica_only_since: Some(get_time(since_ms)), ..Default::default() };
+            let observations = Observations { silent_connector: create_evidence(since_ms), ..Default::default() };
             assert_eq!(select_default_reset(observations), (get_time(expected_ms), Reason::ConnectorSilent));
+        }
+    }
+
+    #[test]
+    fn each_inference_waits_for_its_check_and_for_answers_from_the_time_of_the_reset() {
+        for row_index in 0..3 {
+            let select_time = |checked_at, confirmed_until| {
+                let evidence = Evidence { since: FAILED_AT, checked_at, confirmed_until };
+                let [relay_shortage, closed_connector, silent_connector] =
+                    [0, 1, 2].map(|index| (index == row_index).then_some(evidence));
+                let observations =
+                    Observations { end_reason: None, relay_shortage, closed_connector, silent_connector };
+                select_default_reset(observations).0
+            };
+            let (checked_at, lease_end) = (get_time(200_000), get_time(1_002_000));
+            assert_eq!(select_time(checked_at, checked_at), checked_at);
+            assert_eq!(select_time(checked_at, get_time(199_999)), lease_end);
+            assert_eq!(select_time(Instant::ZERO, get_time(104_000)), lease_end);
+            assert_eq!(select_time(Instant::NEVER, checked_at), lease_end);
         }
     }
 
@@ -148,13 +208,9 @@ mod tests {
 
     #[test]
     fn no_observation_extends_a_lease() {
-        let later = Some(get_time(103_000));
-        let observations = Observations {
-            end_reason: None,
-            relay_shortage_since: later,
-            connector_closed_at: later,
-            replica_only_since: later,
-        };
+        let later = create_evidence(103_000);
+        let observations =
+            Observations { end_reason: None, relay_shortage: later, closed_connector: later, silent_connector: later };
         assert_eq!(select_reset(FAILED_AT, Lease::MIN, &observations), (get_time(104_500), Reason::LeaseExpired));
     }
 

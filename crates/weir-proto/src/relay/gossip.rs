@@ -15,7 +15,7 @@ use super::{
 };
 use crate::{
     Instant, TokenBucket,
-    gossip::get_uptime,
+    gossip::{get_uptime, is_relay_isolated},
     link::{LinkId, MIN_UPDATE_WINDOW, OutgoingGossip},
     wire::{Gossip, PATH_RELAY_COUNT, ServiceGossip},
 };
@@ -53,6 +53,8 @@ struct Announcement {
     renewal: Option<(u32, u64)>,
     is_draining: bool,
     shortage: Option<(Instant, usize, bool)>,
+    /// This relay is on no path, so connectors must attach to others.
+    is_isolated: bool,
 }
 
 #[derive(Default)]
@@ -172,6 +174,8 @@ impl Relay {
             renewal: self.shared.renewed_credential.lock().as_ref().map(|it| (it.key_index, it.credential.expires_at)),
             is_draining: self.is_draining,
             shortage: self.shared.shortage.lock().as_ref().map(Shortage::get_version),
+            is_isolated: (self.directory.as_ref())
+                .is_some_and(|it| is_relay_isolated(it, self.shared.unreachable_relays.lock().len())),
         }
     }
 
@@ -278,6 +282,9 @@ impl Relay {
         if has_news && peer.role != Role::Client && !state.is_peer_synchronized {
             let create_evidence = |directory| self.shared.with_synchronization(|it, _| it.create_evidence(directory));
             gossip.catch_up = self.directory.as_deref().map(create_evidence);
+        }
+        if announcement.is_isolated && peer.role == Role::Connector {
+            gossip.unreachable_relays = self.shared.unreachable_relays.lock().iter().cloned().collect();
         }
         gossip.relay_shortage = self.shared.shortage.lock().as_ref().and_then(|it| it.create_report(now, peer.role));
         if has_news && link.is_dialer() {

@@ -18,7 +18,7 @@ use super::{
 };
 use crate::{
     Instant, TokenBucket,
-    gossip::{STATUS_REFRESH_INTERVAL, get_uptime},
+    gossip::{REPLICA_STATUS_INTERVAL, STATUS_REFRESH_INTERVAL, get_uptime},
     time::to_u32,
 };
 
@@ -36,6 +36,8 @@ const MAX_REPORT_DELAY: Duration = Duration::from_secs(4);
 
 /// How long statuses say that a connector was lost, for the clients that were away then.
 const LOSS_RETENTION: Duration = Duration::from_secs(24 * 3600);
+/// A status that is signed this long after a connector's dated failure shows that its relay has not failed with it.
+const LOSS_DETECTION_TIME: Duration = Duration::from_millis(1700);
 
 pub(super) struct Publication {
     pub monitor: HealthMonitor,
@@ -119,7 +121,11 @@ impl Relay {
         let last_sequence = self.publication.last.as_ref().map(|(_, last)| last.sequence);
         // A status from before a restart can outrank this one if the wall clock was set back.
         let held_sequence = self.shared.statuses.lock().get(self.shared.name.as_str()).map(|held| held.sequence);
-        if !is_urgent && held_sequence <= last_sequence && !self.is_change_due(now, &directory, load_percent, &body) {
+        if !is_urgent
+            && held_sequence <= last_sequence
+            && !self.is_replica_status_due(now, &directory)
+            && !self.is_change_due(now, &directory, load_percent, &body)
+        {
             return;
         }
         let status = Status {
@@ -134,6 +140,24 @@ impl Relay {
             self.shared.statuses.lock().insert(&directory, signed, Duration::ZERO, get_uptime(now));
             self.publication.last = Some((now, status));
         }
+    }
+
+    /// A client resets the streams of a silent connector only if statuses from both ends of 30 s show a replica.
+    fn is_replica_status_due(&self, now: Instant, directory: &Directory) -> bool {
+        let Some((published_at, _)) = self.publication.last else { return true };
+        let statuses = self.shared.statuses.lock();
+        let links = self.neighbors.values().filter_map(|neighbor| self.links.get(neighbor.link?));
+        links.filter(|link| link.peer().role == Role::Connector).any(|link| {
+            let name = &link.peer().name;
+            let Some(entry) = directory.contents().connectors.get(name.as_str()) else { return false };
+            let others = directory.mesh().get_connectors(&entry.site).iter().filter(|&other| other != name);
+            others.filter_map(|other| statuses.find_absence_start(other, get_uptime(now))).any(|uptime| {
+                let noticed_at = Instant::ZERO + uptime + LOSS_DETECTION_TIME;
+                now - noticed_at.max(link.created_at()) < STATUS_REFRESH_INTERVAL
+                    && now
+                        >= if published_at < noticed_at { noticed_at } else { published_at + REPLICA_STATUS_INTERVAL }
+            })
+        })
     }
 
     fn is_change_due(&mut self, now: Instant, directory: &Directory, load_percent: u8, body: &RelayStatus) -> bool {

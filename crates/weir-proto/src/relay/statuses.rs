@@ -259,6 +259,22 @@ impl StatusStore {
         doubted_relays
     }
 
+    /// Returns the uptime at which a relay last lost `connector`, if that has signed nothing since. It is zero for a
+    /// connector that no relay has, or has lost.
+    pub fn find_absence_start(&self, connector: &Name, uptime: Duration) -> Option<Duration> {
+        let get_signing_time =
+            |name: &Name| Some(uptime.saturating_sub(self.table.get_signed(name.as_str(), uptime)?.1));
+        let relays = self.attachments.get(connector).into_iter().flatten();
+        let loss_times = relays.clone().filter_map(|relay| {
+            let StatusBody::Relay(body) = &self.get(relay.as_str())?.body else { return None };
+            let age = Duration::from_millis(body.lost_connectors.get(connector)?.age_ms.into());
+            Some(get_signing_time(relay)?.saturating_sub(age))
+        });
+        let is_unattached = !relays.clone().any(|relay| is_attached(&self.table, relay, connector));
+        let lost_at = loss_times.max().filter(|&time| is_unattached || get_signing_time(connector) <= Some(time));
+        lost_at.or(is_unattached.then_some(Duration::ZERO))
+    }
+
     fn find_degraded_relays(&self, directory: &Directory) -> BTreeMap<Name, Vec<Name>> {
         let view = HealthView::new(directory, &self.table);
         let names = self.iter().map(|status| &status.name).filter(|name| view.is_relay_degraded(name));

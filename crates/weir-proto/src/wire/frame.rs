@@ -221,7 +221,7 @@ pub struct Gossip {
     pub update: Option<Update>,
     /// Each with its age in milliseconds.
     pub statuses: Vec<(Arc<SignedStatus>, u32)>,
-    /// To a client: the relays that the sender cannot reach.
+    /// To a client: the relays that the sender cannot reach. The same to a connector, if too few are left for a path.
     pub unreachable_relays: Vec<Name>,
     /// To a client: its current groups.
     pub groups: Vec<GroupId>,

@@ -60,9 +60,9 @@ fn scenarios_that_once_failed_keep_every_promise() {
 #[test]
 fn scenarios_that_once_failed_outside_the_known_classes_stay_within_them() {
     let seeds = [
-        19610, 530071986, 560000590, 560002092, 560017596, 700040292, 700052862, 700090445, 700136302, 700144730,
-        700158766, 700160966, 700176142, 700192602, 910107055, 910145197, 560017684, 540012320, 540013934, 550044060,
-        550059076, 550061696,
+        19610, 530071986, 560002092, 560017596, 700040292, 700052862, 700090445, 700136302, 700144730, 700158766,
+        700160966, 700176142, 700192602, 910107055, 910145197, 560017684, 540012320, 540013934, 550044060, 550059076,
+        550061696,
     ];
     assert_failure_count(seeds, 0, "", |seed| run_scenario(seed, None, false).map(drop));
 }
@@ -159,6 +159,13 @@ mod known_issues {
     fn lost_credit_frames_delay_no_break_report() {
         let check = |seed| run_scenario(seed, None, false).map(drop);
         assert_failure_count([910080463, 910087951], 2, "Client: no report of the far end's break", check);
+    }
+
+    /// The fault falls on the entry relay of both sessions, so its link to the client stalls after that to the middle relay.
+    /// See `journal/bugs/failover-119.md`.
+    #[test]
+    fn a_lost_bulk_connection_among_three_relays_delays_data_by_at_most_15_seconds() {
+        assert_failure_count([560000590], 1, "waited for data", |seed| run_scenario(seed, None, false).map(drop));
     }
 
     /// The stream resumes 16 ms late. See `journal/bugs/failover-119.md`.

@@ -44,7 +44,7 @@ const REFUSED_DIAL_REFUND: f64 = 0.5;
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(10);
 /// Sessions share links, so beyond this many they make do with those that exist.
 const MAX_RESPONSIVE_COUNT: usize = 4;
-const MAX_LINK_COUNT: usize = 8;
+pub(super) const MAX_LINK_COUNT: usize = 8;
 /// A link that was dialed for a session gets this long to receive its circuit.
 const UNUSED_LINK_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -54,6 +54,8 @@ pub(in crate::client) struct LinkDemand<'a> {
     pub has_sessions: bool,
     /// A session has no subflow that can carry it.
     pub is_urgent: bool,
+    /// Streams are interrupted.
+    pub has_outage: bool,
     /// A preferred path, which a further entry relay should avoid.
     pub path: Option<&'a Path>,
 }
@@ -305,11 +307,13 @@ impl Network {
             tuning: self.tuning,
         };
         self.health.record_dial(now, &name);
+        self.check.record_dial(now, &name);
         self.entries.list.push(Entry {
             link: self.links.dial(now, Dial { is_urgent, ..dial }, options),
             name,
             state: EntryState::Active,
             is_requested: false,
+            is_checking: false,
             is_late: false,
             unused_since: None,
             build_failed_at: Instant::ZERO,
@@ -321,6 +325,7 @@ impl Network {
 
     pub(in crate::client) fn handle_entry_connected(&mut self, now: Instant, id: LinkId) {
         let Some(link) = self.links.get(id) else { return };
+        self.check.record_answer(now, &link.peer().name, link.created_at());
         let rtt = self.entries.last_rtt.max(self.get_relay_rtt(&link.peer().name));
         // A dial that has waited out an outage or a sleep says nothing about load. In a queue, the oldest is answered first.
         let is_oldest = self.select_dials().all(|(_, other)| other.created_at() >= link.created_at());
@@ -363,7 +368,10 @@ impl Network {
         let name = &link.peer().name;
         self.entries.list.retain(|entry| entry.link != id);
         if reason == CloseReason::Idle && !is_remote {
-            return;
+            return self.check.cancel_dial(name, link.created_at());
+        }
+        if !link.is_connected() && matches!(reason, CloseReason::Unavailable { .. } | CloseReason::Refused(_)) {
+            self.check.record_answer(now, name, link.created_at());
         }
         let retry_delay = match reason {
             CloseReason::Unavailable { retry_after_ms } => Duration::from_millis(retry_after_ms.into()),
@@ -403,6 +411,7 @@ impl Network {
         let is_useless = |entry: &&Entry| {
             self.links.get(entry.link).is_some_and(|it| it.is_silent() && now - it.last_received_at() > RESUME_TIMEOUT)
                 || self.health.has_symptom(now, &entry.name, |symptom| symptom == Symptom::Isolated)
+                || self.is_isolated(now, &entry.name)
         };
         if let Some(entry) = self.entries.list.iter().find(is_useless) {
             self.links.close(entry.link, CloseReason::Silent);
@@ -436,6 +445,9 @@ impl Network {
             let is_awaited = entry.unused_since.filter(|_| entry.is_requested).is_some_and(|since| {
                 now - since.max(self.attempts.get_congestion_end()) < UNUSED_LINK_TIMEOUT + 2 * link.rtt()
             });
+            entry.is_checking &= demand.has_outage;
+            let is_awaited =
+                is_awaited || (entry.is_checking && entry.state == EntryState::Active && !link.is_silent());
             has_surplus |= is_unneeded;
             if self.directory.get_node(entry.name.as_str()).is_none() || (is_unneeded && !is_awaited) {
                 self.links.close(entry.link, CloseReason::Idle);

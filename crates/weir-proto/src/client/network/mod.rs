@@ -3,6 +3,7 @@
 //! A client with sessions keeps at least two. They give its subflows separate TCP connections and relays, and tell a
 //! failed relay from a failed access network: in the second case all links go silent.
 
+mod checks;
 mod dialing;
 mod lookups;
 mod queries;
@@ -37,7 +38,7 @@ use super::{
 };
 use crate::{
     Instant,
-    endpoint::{CircuitKey, timeouts::UNKNOWN_RTT},
+    endpoint::{CircuitKey, relay_check::RelayCheck, timeouts::UNKNOWN_RTT},
     link::{Link, LinkHealth, LinkId, LinkTable, Tuning},
     time::{Backoff, Timer},
 };
@@ -59,6 +60,7 @@ pub(super) struct Network {
     pub lookups: Lookups,
     pub health: HealthTable,
     pub attempts: AttemptBudget,
+    pub check: RelayCheck,
     pub jitter: JitterEstimator,
     pub rng: StdRng,
     pub tick_at: Instant,
@@ -106,6 +108,8 @@ struct Entry {
     state: EntryState,
     /// A session has asked for this link, although there were enough.
     is_requested: bool,
+    /// The dial checks another relay's report. The link stays during an outage, since its relay's answers are evidence.
+    is_checking: bool,
     /// The other links have been pinged because this one's reply is late.
     is_late: bool,
     /// When the link connected, until it has had a circuit.
@@ -174,6 +178,7 @@ impl Network {
             lookups: Lookups::default(),
             health: HealthTable::default(),
             attempts: AttemptBudget::default(),
+            check: RelayCheck::default(),
             jitter: JitterEstimator::default(),
             rng,
             tick_at: Instant::ZERO,
@@ -285,6 +290,7 @@ impl Network {
             && entry.state == EntryState::Active
             // The link itself shows whether its relay is silent.
             && !self.health.has_symptom(now, &entry.name, |symptom| !symptom.is_silence())
+            && !self.is_isolated(now, &entry.name)
     }
 
     /// Without `late_circuits`, it rates relays for a circuit that no stream waits for.
@@ -301,6 +307,12 @@ impl Network {
             regions: Default::default(),
             health: &self.health,
             heard_entries,
+            isolated_entries: self
+                .health
+                .select_lists(now)
+                .map(|(it, _)| it)
+                .filter(|it| self.is_isolated(now, it))
+                .collect(),
             late_entries,
             late_circuits,
         }

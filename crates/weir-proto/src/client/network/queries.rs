@@ -21,8 +21,14 @@ impl Entries {
 
     /// Asks the entry relay for the statuses of `site`, unless its last answer is at most `max_age` old.
     pub fn request_statuses(&mut self, now: Instant, link: LinkId, site: &Name, max_age: Duration) {
-        if !self.has_statuses(now, link, site, max_age)
-            && let Some(entry) = self.find_mut(link)
+        if !self.has_statuses(now, link, site, max_age) {
+            self.request_new_statuses(link, site);
+        }
+    }
+
+    /// Asks the entry relay for the statuses of `site`, unless a query for them awaits its answer.
+    pub fn request_new_statuses(&mut self, link: LinkId, site: &Name) {
+        if let Some(entry) = self.find_mut(link)
             && entry.sent_query.as_ref().is_none_or(|(sites, _)| !sites.contains(site))
         {
             entry.next_query.get_or_insert_default().insert(site.clone());
@@ -51,6 +57,11 @@ impl Entries {
 
     pub fn list_queried_sites(&self, link: LinkId) -> Vec<Name> {
         self.find(link).and_then(|entry| Some(entry.sent_query.as_ref()?.0.clone())).unwrap_or_default()
+    }
+
+    /// Returns when the query was sent that awaits its answer on `link`.
+    pub fn get_query_time(&self, link: LinkId) -> Option<Instant> {
+        Some(self.find(link)?.sent_query.as_ref()?.1)
     }
 
     pub fn invalidate_statuses(&mut self, site: &Name) {
@@ -125,12 +136,14 @@ impl Network {
         }
     }
 
-    /// An answer has the status of every relay that leads to a queried site, so any other that says so is outdated.
+    /// An answer has the status of every relay that leads to a queried site, so any other that says so is outdated,
+    /// unless the sender is cut off from that relay.
     fn remove_former_attachments(&mut self, id: LinkId, gossip: &Gossip) {
         let Some((sites, _)) = self.entries.find(id).and_then(|entry| entry.sent_query.as_ref()) else { return };
         let connectors = sites.iter().flat_map(|site| self.directory.mesh().get_connectors(site));
         let outdated = self.statuses.iter().filter(|held| {
             connectors.clone().any(|connector| has_connector(held, connector))
+                && !gossip.unreachable_relays.contains(&held.name)
                 && gossip.statuses.iter().all(|(signed, _)| signed.status.name != held.name)
         });
         outdated.map(|held| held.name.clone()).collect::<Vec<_>>().iter().for_each(|name| self.statuses.remove(name));

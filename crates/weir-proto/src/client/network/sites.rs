@@ -8,7 +8,12 @@ use std::{collections::BTreeSet, time::Duration};
 use weir_directory::{Name, Status, StatusBody};
 
 use super::Network;
-use crate::{Instant, client::health::Symptom, wire::Reason};
+use crate::{
+    Instant,
+    client::{builder::STATUS_MAX_AGE, health::Symptom},
+    gossip::is_relay_isolated,
+    wire::Reason,
+};
 
 /// How long a new session tries a site that has no attached connector, which covers a connector's restart.
 pub(in crate::client) const SITE_OFFLINE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -22,6 +27,8 @@ const MIN_PARTITION_SIZE: usize = 8;
 pub(in crate::client) struct SiteTarget<'a> {
     pub site: &'a Name,
     pub excluded_connectors: &'a [Name],
+    /// Once the session has a connector, no other serves it.
+    pub connector: Option<&'a Name>,
 }
 
 pub(in crate::client) fn has_connector(status: &Status, connector: &Name) -> bool {
@@ -49,10 +56,16 @@ impl Network {
         self.statuses.iter().filter(|it| !it.is_draining && has_connector(it, connector)).map(|it| &it.name)
     }
 
+    /// Whether the last answer of `entry` leaves it too few relays for a path, in a network that has more.
+    pub(in crate::client) fn is_isolated(&self, now: Instant, entry: &Name) -> bool {
+        let mut lists = self.health.select_lists(now).filter(|(lister, _)| *lister == entry);
+        lists.any(|(_, unreachable)| is_relay_isolated(&self.directory, unreachable.len()))
+    }
+
     /// Whether `entry` reaches no last relay of a connector that `target` allows.
     pub(in crate::client) fn is_cut_off(&self, now: Instant, target: SiteTarget<'_>, entry: &Name) -> bool {
         let unreachable = self.health.list_unreachable(now, entry);
-        let may_use = |it: &&Name| !target.excluded_connectors.contains(it);
+        let may_use = |it: &&Name| target.connector.map_or(!target.excluded_connectors.contains(it), |own| own == *it);
         let connectors = self.directory.mesh().get_connectors(target.site).iter().filter(may_use);
         let mut lasts =
             self.statuses.iter().filter(|it| connectors.clone().any(|name| has_connector(it, name))).peekable();
@@ -78,8 +91,15 @@ impl Network {
         is_new
     }
 
-    /// Whether enough entry relays agree that the last relays of the target's site are unreachable.
+    /// Whether enough entry relays agree that the last relays of the target's site are unreachable, and none that is
+    /// heard reaches one.
     pub(in crate::client) fn is_site_unreachable(&self, now: Instant, target: SiteTarget<'_>) -> bool {
+        let has_path = |(link, entry)| {
+            self.entries.has_statuses(now, link, target.site, STATUS_MAX_AGE) && !self.is_cut_off(now, target, entry)
+        };
+        if self.select_heard_links(now).any(has_path) {
+            return false;
+        }
         let entries =
             self.health.select_lists(now).map(|(entry, _)| entry).filter(|it| self.is_cut_off(now, target, it));
         match self.has_several_regions() {

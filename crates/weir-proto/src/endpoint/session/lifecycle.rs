@@ -149,6 +149,9 @@ impl Engine {
                 (reset_at, _) => reset_at,
             },
         };
+        // Newer answers may have confirmed an inference by its time.
+        let inference_times = observations.select_inferences(failed_at).map(|it| it.due_at);
+        let review_at = inference_times.filter(|&time| time > now).fold(review_at, Instant::min);
         due.into_iter().for_each(|((_, reason), stream)| self.end_stream(now, stream, Outcome::Reset(reason)));
         let (session, park_at) = (&mut self.sessions[key], failed_at + RESUME_TIMEOUT);
         if let SessionState::Interrupted(outage) = &session.state {

@@ -15,14 +15,18 @@ use weir_sim::{
 
 use crate::support::{raw_client::RawClient, *};
 
-type CreateFault = fn(HostId) -> Fault;
+pub(super) type CreateFault = fn(HostId) -> Fault;
 
-fn cut(host: HostId) -> Fault {
+pub(super) fn cut(host: HostId) -> Fault {
     Fault::Cut(host, Direction::Both)
 }
 
 /// Starts an idle stream, a stream of keystrokes and a transfer in each direction. Each outlasts the next 2 s.
-fn start_workload(mut topology: Topology, access: AccessLink, seed: u64) -> Result<(Simulation, HostId), Failure> {
+pub(super) fn start_workload(
+    mut topology: Topology,
+    access: AccessLink,
+    seed: u64,
+) -> Result<(Simulation, HostId), Failure> {
     topology.set_access_link(topology.select_hosts(Role::Client)[0], access);
     let (mut simulation, client) = start_simulation(topology, seed)?;
     (simulation.expectation, simulation.steps_per_conservation_check) = (Expectation::Safety, 100);
@@ -37,11 +41,11 @@ fn start_workload(mut topology: Topology, access: AccessLink, seed: u64) -> Resu
     Ok((simulation, client))
 }
 
-fn create_access_link() -> AccessLink {
+pub(super) fn create_access_link() -> AccessLink {
     AccessLink::new(4_000_000, millis(40))
 }
 
-fn inject_faults(simulation: &mut Simulation, hosts: &[HostId], create_fault: CreateFault) -> TestResult {
+pub(super) fn inject_faults(simulation: &mut Simulation, hosts: &[HostId], create_fault: CreateFault) -> TestResult {
     hosts.iter().try_for_each(|&host| simulation.inject_fault(create_fault(host)))
 }
 
@@ -54,12 +58,12 @@ fn assert_reported(simulation: &Simulation, kind: ReportKind, since: Instant, pa
     }
 }
 
-fn list_outcomes(simulation: &Simulation, host: HostId) -> Vec<Option<Outcome>> {
+pub(super) fn list_outcomes(simulation: &Simulation, host: HostId) -> Vec<Option<Outcome>> {
     let ends = simulation.streams().iter().flat_map(|stream| stream.ends());
     ends.filter(|end| end.host == host).map(|end| end.outcome).collect()
 }
 
-fn create_resets(reason: Reason) -> Vec<Option<Outcome>> {
+pub(super) fn create_resets(reason: Reason) -> Vec<Option<Outcome>> {
     vec![Some(Outcome::Reset(reason)); 3]
 }
 
@@ -237,7 +241,7 @@ fn with_a_lease_of_5_seconds_streams_resume_on_their_standby() -> TestResult {
     Ok(())
 }
 
-fn get_first_handle(simulation: &Simulation) -> StreamHandle {
+pub(super) fn get_first_handle(simulation: &Simulation) -> StreamHandle {
     simulation.list_stream_handles()[0]
 }
 
@@ -579,7 +583,7 @@ fn an_endpoint_that_a_partition_leaves_two_relays_resets_within_5_seconds() -> T
 }
 
 /// Cuts the paths between `host` and each relay outside `minority`, in both directions.
-fn cut_off_from_majority(simulation: &mut Simulation, host: HostId, minority: &[HostId]) -> TestResult {
+pub(super) fn cut_off_from_majority(simulation: &mut Simulation, host: HostId, minority: &[HostId]) -> TestResult {
     for relay in simulation.topology().select_hosts(Role::Relay).into_iter().filter(|it| !minority.contains(it)) {
         simulation.inject_fault(Fault::CutPair(host, relay))?;
         simulation.inject_fault(Fault::CutPair(relay, host))?;
@@ -587,7 +591,7 @@ fn cut_off_from_majority(simulation: &mut Simulation, host: HostId, minority: &[
     Ok(())
 }
 
-fn assert_complete_after_recovery(simulation: &mut Simulation, case: &str) -> TestResult {
+pub(super) fn assert_complete_after_recovery(simulation: &mut Simulation, case: &str) -> TestResult {
     let hosts = [Role::Relay, Role::Client, Role::Connector].map(|role| simulation.topology().select_hosts(role));
     inject_faults(simulation, &hosts.concat(), Fault::Recover)?;
     simulation.run_until_closed(seconds(120))?;

@@ -4,6 +4,7 @@
 
 mod breaks;
 mod degraded;
+mod evidence;
 mod known_issues;
 mod large_update;
 mod leases;

@@ -1,0 +1,155 @@
+//! The inferred rows of the reset rule fire only on checked evidence, and keep their times.
+
+use weir_directory::Role;
+use weir_proto::wire::Reason;
+use weir_sim::{
+    AccessLink, Degradation, Expectation, FIRST_PARTITION_SEED, Fault, HostId, Simulation, StreamPlan, Topology,
+    explore_seeds,
+};
+
+use super::leases::*;
+use crate::support::*;
+
+#[test]
+fn streams_survive_random_partitions_between_relays_with_outages() {
+    let (_, failures) = explore_seeds(FIRST_PARTITION_SEED..FIRST_PARTITION_SEED + 100, 2);
+    assert_eq!(failures, []);
+}
+
+/// A check takes two round trips more than the report, so it must start before that arrives.
+#[test]
+fn a_shortage_resets_within_5_seconds_at_an_rtt_of_700_ms() -> TestResult {
+    for (seed, relay_count) in (0..12).zip([4, 6, 8].into_iter().cycle()) {
+        for create_fault in [Fault::Crash, cut] {
+            let (mut simulation, client) = start_workload(create_topology(relay_count), AccessLink::SATELLITE, seed)?;
+            let [entry, _, last, connector] = simulation.get_path(get_first_handle(&simulation)).unwrap();
+            let mut relays = simulation.topology().select_hosts(Role::Relay);
+            relays.retain(|relay| ![entry, last].contains(relay));
+            inject_faults(&mut simulation, &relays, create_fault)?;
+            simulation.run_for(seconds(5))?;
+            for host in [client, connector] {
+                assert_eq!(list_outcomes(&simulation, host), create_resets(Reason::TooFewRelays), "seed {seed}");
+            }
+        }
+    }
+    Ok(())
+}
+
+/// The client's answers are older than the connector's return when they arrive.
+#[test]
+fn streams_survive_a_restart_of_the_sites_proxy_behind_a_clients_queue() -> TestResult {
+    for (seed, delay_ms) in (0..12).zip([500, 700, 900, 1200].into_iter().cycle()) {
+        let (mut simulation, client) = start_workload(create_topology(6), create_access_link(), seed)?;
+        let connector = simulation.topology().select_hosts(Role::Connector)[0];
+        simulation.inject_fault(Fault::Degrade(client, Degradation::Delay(millis(delay_ms))))?;
+        simulation.run_for(seconds(6))?;
+        simulation.inject_fault(Fault::StopProxy(connector))?;
+        simulation.schedule_fault(millis(1500), Fault::Recover(connector));
+        simulation.run_for(seconds(15))?;
+        assert_complete_after_recovery(&mut simulation, &format!("seed {seed}"))?;
+    }
+    Ok(())
+}
+
+fn list_attached_relays(simulation: &Simulation, connector: HostId) -> Vec<HostId> {
+    let mut relays = simulation.topology().select_hosts(Role::Relay);
+    relays.retain(|&relay| !simulation.find_connections(relay, connector).is_empty());
+    relays
+}
+
+/// The replica's relays fail with it, and their last statuses list it. The replica returns first.
+#[test]
+fn a_failed_relays_status_of_a_replica_resets_no_stream() -> TestResult {
+    for (seed, replica_delay) in (0..12).zip([0, 0, 6, 15].into_iter().cycle()) {
+        let mut topology = Topology::default();
+        (0..30).for_each(|index| _ = topology.add_relay(index % 3));
+        let connectors = [1, 2].map(|region| topology.add_connector(region, 0));
+        topology.add_client(0, AccessLink::BROADBAND);
+        topology.connector_config.relay_count = 3;
+        let (mut simulation, _) = start_workload(topology, create_access_link(), seed)?;
+        let connector = simulation.get_path(get_first_handle(&simulation)).unwrap()[3];
+        let replica = connectors[usize::from(connectors[0] == connector)];
+        let mut hosts = list_attached_relays(&simulation, replica);
+        hosts.retain(|relay| !list_attached_relays(&simulation, connector).contains(relay));
+        simulation.inject_fault(cut(connector))?;
+        simulation.run_for(seconds(replica_delay))?;
+        inject_faults(&mut simulation, &[&hosts[..], &[replica]].concat(), cut)?;
+        simulation.schedule_fault(seconds(40), Fault::Recover(replica));
+        simulation.schedule_fault(seconds(48), Fault::Recover(connector));
+        simulation.run_for(seconds(60))?;
+        assert_complete_after_recovery(&mut simulation, &format!("seed {seed}"))?;
+    }
+    Ok(())
+}
+
+/// The failure falls at any point of the statuses' period of 45 s.
+#[test]
+fn a_silent_connector_resets_after_30_seconds_whenever_the_replicas_relays_last_signed() -> TestResult {
+    for seed in 0..6 {
+        let mut topology = Topology::default();
+        (0..16).for_each(|index| _ = topology.add_relay(index % 2));
+        (0..2).for_each(|region| _ = topology.add_connector(region, 0));
+        topology.add_client(0, AccessLink::BROADBAND);
+        topology.connector_config.relay_count = 1;
+        let (mut simulation, client) = start_simulation(topology, seed)?;
+        simulation.expectation = Expectation::Safety;
+        let handle = simulation.add_stream(StreamPlan::keystrokes(client, 0, seconds(1), 200));
+        simulation.run_for(seconds(5 + 9 * seed))?;
+        simulation.inject_fault(cut(simulation.get_path(handle).unwrap()[3]))?;
+        simulation.run_for(seconds(30))?;
+        assert_eq!(list_outcomes(&simulation, client), [None], "seed {seed}");
+        simulation.run_for(seconds(3))?;
+        assert_eq!(list_outcomes(&simulation, client), create_resets(Reason::ConnectorSilent)[..1], "seed {seed}");
+    }
+    Ok(())
+}
+
+/// That relay still reports the silent loss of the connector, which has worked through others since.
+#[test]
+fn a_killed_connector_resets_within_5_seconds_after_a_short_outage_of_one_of_its_relays() -> TestResult {
+    for (seed, gap) in (0..8).zip([1, 3, 5, 10].into_iter().cycle()) {
+        let (mut simulation, client) = start_simulation(create_topology(12), seed)?;
+        simulation.expectation = Expectation::Safety;
+        let handle = simulation.add_stream(StreamPlan::keystrokes(client, 0, seconds(100), 2));
+        simulation.run_for(seconds(8))?;
+        let paths = [0, 1].map(|index| simulation.get_subflow_path(handle, index).unwrap());
+        let connector = simulation.get_path(handle).unwrap()[3];
+        let is_unused = |relay: &HostId| paths.iter().all(|path| !path.contains(relay));
+        let relay = list_attached_relays(&simulation, connector).into_iter().find(is_unused).unwrap();
+        simulation.inject_fault(cut(relay))?;
+        simulation.schedule_fault(seconds(4), Fault::Recover(relay));
+        simulation.run_for(seconds(4 + gap))?;
+        simulation.inject_fault(Fault::Crash(connector))?;
+        simulation.run_for(seconds(5))?;
+        assert_eq!(list_outcomes(&simulation, client), create_resets(Reason::ConnectorClosed)[..1], "seed {seed}");
+    }
+    Ok(())
+}
+
+/// Every other relay works, and the connector reaches it.
+#[test]
+fn a_connector_leaves_relays_that_are_cut_off_from_the_others() -> TestResult {
+    for (seed, relay_count, is_pair) in (0..4).flat_map(|seed| [(seed, 1, true), (seed, 2, true), (seed, 2, false)]) {
+        let mut topology = create_topology(8);
+        topology.connector_config.relay_count = relay_count;
+        let (mut simulation, _) = start_workload(topology, create_access_link(), seed)?;
+        let isolated = list_attached_relays(&simulation, simulation.topology().select_hosts(Role::Connector)[0]);
+        for &relay in &isolated {
+            cut_off_from_majority(&mut simulation, relay, if is_pair { &isolated } else { &[] })?;
+        }
+        simulation.run_until_closed(seconds(45))?;
+        assert!(simulation.streams().iter().all(|stream| stream.is_complete()), "seed {seed}, {relay_count} relays");
+    }
+    Ok(())
+}
+
+mod known_issues {
+    use super::*;
+
+    /// See `journal/bugs/partition-delay.md`.
+    #[test]
+    fn a_long_path_finds_a_connector_with_one_relay_during_a_partition() {
+        let check = |offset| weir_sim::run_seed(FIRST_PARTITION_SEED + offset).map(drop);
+        assert_failure_count([639, 1426], 2, "interrupted although a path exists", check);
+    }
+}
