@@ -85,7 +85,7 @@ Each entry is one design decision: the problem, every option with its numbers, a
 - [The web console, and client defaults](console.md)
 - [One access record](access-record.md)
 - [Distributing the directory](directory-distribution.md)
-- [A client holds only its own services](client-services.md)
+- [A client holds only its own services: built, and removed](client-services.md)
 - [Signed bytes, typed records and a Merkle trie](signed-records.md)
 - [Proving that a connector is not revoked](endorsements.md)
 - [Staff lists: a schema instead of guesses](staff-lists.md)

@@ -1,6 +1,8 @@
 # A client holds only its own services
 
-**Decision.** Services are private records. A Merkle trie indexes them by group, name and host, and its root is a public record. A relay sends a client the services of its groups, with a proof that they are all and that the groups are its own. Any other name is looked up on demand, with a proof of presence or absence. [protocol.md](../docs/protocol.md#a-clients-services) has the format.
+**This design is [removed](#removed).** Its code and its part of the protocol's specification are in 9119623e.
+
+**Decision.** Services are private records. A Merkle trie indexes them by group, name and host, and its root is a public record. A relay sends a client the services of its groups, with a proof that they are all and that the groups are its own. Any other name is looked up on demand, with a proof of presence or absence.
 
 ## The problem
 
@@ -53,3 +55,15 @@ The memory with all services fell because tables now fill their nodes ([enrollme
 - **The index is only memory.** A relay with 12,000 services grew from 27 to 46 MiB. The cause was older: it kept two separately built copies of the directory, and the index enlarged both.
 - **Keys need a larger query.** The limit went to 2 KiB, and the simulator's test of that limit failed. A query now holds the keys that fit in 1 KiB, and the next one the rest.
 - **Every signed directory can have a root.** The empty log's has version 0, which no update carries, so no network started.
+
+## Removed
+
+It was written while protocol 3 was unreleased, and changed the trie's hash, the meaning of record kind 10, and three requests to the controller. By the time it landed, a4364f9b was the release, and [none of its state opened](bugs/release-formats.md).
+
+| Option | Verdict |
+|---|---|
+| Keep both tries, and sign both heads until the last laptop is upgraded | Not built. Every relay would hash and forward two directories, and any client could still ask for the old one, so the services would stay readable until a later release |
+| A new protocol version, with a migration of the log | Not built. Laptops would have no access between the relays' upgrade and their own |
+| Remove it | Chosen. The figures are those of the columns *Before*, apart from memory |
+
+So directory-leak is open again. No skippable addition can close it: a client of the release verifies one hash over all public records, and needs every service for that.

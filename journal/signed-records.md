@@ -1,6 +1,6 @@
 # Signed bytes, typed records and a Merkle trie
 
-The trie now hashes down to single leaves, and services are private records ([client-services.md](client-services.md)). A node no longer rewrites its cache or scans its tables for each update ([enrollment-rate.md](enrollment-rate.md#revocations-and-memory)).
+A node no longer rewrites its cache or scans its tables for each update ([enrollment-rate.md](enrollment-rate.md#revocations-and-memory)).
 
 ## Problem
 

@@ -9,9 +9,8 @@ use std::{
 use rand::{SeedableRng, rngs::StdRng};
 use serde::{Deserialize, Serialize};
 use weir_directory::{
-    Contents, Directory, DirectoryError, Head, Identity, IdentityOverride, Record, RelayStatus, Role, Scope,
-    ServiceKey, ServiceLookup, Signed, SignedCredential, SignedStatus, Status, StatusBody, StatusTable, Update, decode,
-    encode,
+    Contents, Directory, DirectoryError, Head, Identity, IdentityOverride, Record, RelayStatus, Role, Scope, Signed,
+    SignedCredential, SignedStatus, Status, StatusBody, StatusTable, Update, decode, encode,
     path::{PathModel, Risk},
 };
 use weir_sim::{Enrollment, Topology, get_service_name};
@@ -27,8 +26,6 @@ enum Input {
     Credential(SignedCredential),
     UnsignedRecords(Vec<(u64, Record)>),
     UnsignedStatuses(Vec<Status>),
-    RelayUpdate(Box<Update>),
-    Lookup(ServiceLookup),
 }
 
 pub(crate) struct Network {
@@ -129,28 +126,6 @@ pub fn run_input(input: &[u8]) {
         Input::Credential(signed) => {
             assert_eq!(directory.admit(&signed, UNIX_TIME).is_ok(), signed == identity.signed_credential);
         }
-        Input::RelayUpdate(update) => {
-            let client = network.select_identities(Role::Client).next().unwrap();
-            let view = network.enrollment.directory.create_client_view(&[]).unwrap();
-            if let Ok(result) = view.apply_relay_update(client, *update) {
-                let groups = result.get_held_groups().unwrap();
-                assert!(groups.is_empty() || groups == client.credential().groups);
-                let source = if result.version() == view.version() { &network.enrollment.directory } else { directory };
-                assert_eq!(result.contents(), source.create_client_view(groups).unwrap().contents());
-            }
-        }
-        Input::Lookup(lookup) => {
-            let source = &network.enrollment.directory;
-            if let Ok(Some(result)) = source.create_client_view(&[]).unwrap().apply_lookup(lookup) {
-                let name = get_service_name(0);
-                let expected =
-                    Some(&source.contents().services).filter(|_| result.has_key(&ServiceKey::from_name(name.as_str())));
-                assert_eq!(
-                    result.contents().services.get(name.as_str()),
-                    expected.and_then(|it| it.get(name.as_str()))
-                );
-            }
-        }
         Input::UnsignedRecords(records) => network.check_records(records),
         Input::UnsignedStatuses(statuses) => network.check_paths(statuses),
     }
@@ -167,16 +142,10 @@ fn create_format_1_update(head: &Signed<Head>) -> Update {
 
 pub fn create_seeds() -> Vec<Vec<u8>> {
     let (network, identity) = (&*NETWORK, NETWORK.get_first_identity());
-    let (directory, client) = (&network.next_directory, network.select_identities(Role::Client).next().unwrap());
-    let client_update =
-        directory.create_client_update(1, directory.select_services(client.credential(), 1, &[]).as_ref());
-    let keys = [get_service_name(0).as_str(), "absent"].map(ServiceKey::from_name);
     let inputs = [
-        Input::RelayUpdate(client_update.clone().into()),
-        Input::Lookup(network.enrollment.directory.create_lookup(&keys)),
         Input::Update { has_base: false, scope: Scope::Full, update: network.create_update(0).into() },
         Input::Update { has_base: true, scope: Scope::Full, update: network.create_update(1).into() },
-        Input::Update { has_base: true, scope: Scope::Public, update: client_update.into() },
+        Input::Update { has_base: true, scope: Scope::Public, update: network.create_update(1).into() },
         Input::Update {
             has_base: false,
             scope: Scope::Full,

@@ -54,7 +54,7 @@ pub fn create_seeds() -> Vec<Vec<u8>> {
     let mut seeds: Vec<_> = capture_records().into_iter().map(|(_, record)| record).collect();
     seeds.push(seeds.iter().find_map(|record| create_keepalive(record)).expect("the network sent no paced record"));
     let signed_credential = NETWORK.get_first_identity().signed_credential.clone();
-    let capabilities = Capabilities { has_datagrams: true };
+    let capabilities = Capabilities { has_datagrams: true, ..Capabilities::LINK };
     seeds.push(encode(&Introduction { capabilities, ..Introduction::new(signed_credential.clone(), [1; 16], 0) }));
     seeds.push(encode(&Acceptance {
         token: 1,

@@ -14,6 +14,6 @@ Status: partly fixed
 
 **Cost.** One status query for each such refusal during an update.
 
-**Later results.** With other changes merged, the first refusal took 6.2 to 7.8 s at 128 kbit/s, in 13 of 13 runs, since each round trip waited about 0.5 s behind the update's smallest window of 8 KiB. At a4364f9b the slowest took 2.0 to 2.8 s in six runs; which change did that was not determined. A client now [fetches only its own services](../client-services.md). If it may not use the new ones (`allowed=0`), the slowest refusal takes 1.2 to 1.4 s at 128 kbit/s and 1.9 to 2.1 s at 48 kbit/s, in three runs each.
+**Later results.** With other changes merged, the first refusal took 6.2 to 7.8 s at 128 kbit/s, in 13 of 13 runs, since each round trip waited about 0.5 s behind the update's smallest window of 8 KiB. At a4364f9b the slowest took 2.0 to 2.8 s in six runs; which change did that was not determined. While a client [fetched only its own services](../client-services.md), and might not use the new ones, the slowest refusal took 1.2 to 1.4 s at 128 kbit/s and 1.9 to 2.1 s at 48 kbit/s, in three runs each.
 
-**Still open.** If it may use them, the slowest took 2.4 to 2.5 s in two runs at 128 kbit/s, and 4.0, 4.3 and 8.4 s at 48 kbit/s. A smaller window was not tried. Its case in tests/known-issues allows 10 s.
+**Still open.** With all services, the slowest took 2.4 to 2.5 s in two runs at 128 kbit/s, and 4.0, 4.3 and 8.4 s at 48 kbit/s. A smaller window was not tried. Its case in tests/known-issues allows 10 s.

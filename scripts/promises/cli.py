@@ -23,6 +23,7 @@ from .planted import run_planted_faults
 from .record import Record
 from .scenarios import DEVICE_SCENARIOS, PACKET_SCENARIOS, SCENARIOS
 from .tun import enter_private_namespaces
+from .upgrades import PREVIOUS_BINARY
 
 PLANTED = "planted_faults"
 EXAMPLE_COUNT = 3
@@ -97,6 +98,8 @@ def parse_arguments() -> argparse.Namespace:
     options = parser.parse_args()
     if not options.binary.is_file():
         parser.error(f"--binary {options.binary} does not exist; run `cargo build --release -p weir`")
+    if "previous_release" in options.scenarios and not PREVIOUS_BINARY.is_file():
+        parser.error(f"previous_release needs {PREVIOUS_BINARY}; run `scripts/build-previous-release`")
     if os.geteuid() != 0:
         print("Not root: skipping the check of confirmed_offset against the data that an aborting reader left unread")
     if os.geteuid() != 0 and (skipped := [name for name in options.scenarios if name in ROOT_SCENARIOS]):

@@ -1,4 +1,4 @@
-"""The scenarios that upgrade connectors."""
+"""The scenarios that upgrade connectors, or a whole network."""
 
 import itertools
 import re
@@ -8,14 +8,18 @@ import sys
 import time
 from collections.abc import Callable
 from pathlib import Path
+from signal import SIGTERM
 
-from .faults import CONTROLLER, repair_node
+from .faults import CONTROLLER, fail_node, repair_node
 from .harness import Harness
+from .leases import DRAIN_SECONDS
 from .network import Node
 from .record import DEADLINE_SECONDS, Outcome
 
 # The messages of a handover, in order. Until it has sent `Commit`, the old process can continue.
 STEPS = ["Hello", "Ready", "Begin", "Snapshot", "End", "Restored", "Commit", "Serving"]
+# scripts/build-previous-release writes it.
+PREVIOUS_BINARY = Path(__file__).parents[2] / "target/previous-release/debug/weir"
 
 
 def start_upgrade(harness: Harness, node: Node) -> subprocess.Popen[bytes]:
@@ -81,8 +85,56 @@ def run_failed_upgrades(harness: Harness) -> None:
                 restart_connector()
 
 
+def run_previous_release(harness: Harness) -> None:
+    """Upgrades a network of the last release in the manual's order. Relays fail while the two releases are mixed."""
+    binary, harness.binary = harness.binary, PREVIOUS_BINARY
+    harness.start_network("--clients 2")
+    network, program = harness.network, harness.directory / "weir"
+    connector, relays = network.nodes["connector-0"], network.select_nodes("relay")
+    program.symlink_to(PREVIOUS_BINARY)
+    connector.command[0] = str(program)
+    repair_node(connector, "kill")
+    connector.wait_until_ready()
+    harness.start_mixed_load()
+
+    def replace_process(node: Node) -> None:
+        node.stop_process(SIGTERM)
+        node.command[0] = str(binary)
+        node.restart_process()
+        node.wait_until_ready()
+
+    def fail_relays() -> None:
+        harness.wait_for_recovery()
+        for action in ("kill", "pause"):
+            relay = harness.get_hop("client-0", harness.generator.randrange(3))
+            with harness.record_fault(action, relay.name, Outcome.RESUMED, harness.select_clients(relay)):
+                fail_node(relay, action)
+
+    replace_process(network.nodes[CONTROLLER])
+    network.binary = binary
+    for index, relay in enumerate(harness.generator.sample(relays, len(relays))):
+        harness.add_fault("drain", relay.name, Outcome.UNINTERRUPTED)
+        replace_process(relay)
+        if index == len(relays) // 2:
+            fail_relays()
+    harness.wait_for_recovery()
+    program.unlink()
+    program.symlink_to(binary)
+    with harness.record_fault("upgrade", connector.name, Outcome.RESUMED, harness.get_clients()):
+        network.run_command(connector.name, "connector", "upgrade")
+    fail_relays()
+    with harness.record_fault("drain", "client-1", Outcome.RESET, ["client-1"], has_report=False) as fault:
+        fault.timeout_seconds += DRAIN_SECONDS
+        replace_process(network.nodes["client-1"])
+    network.run_command(CONTROLLER, "admin", "audit", "--verify")
+    events = [line["event"] for node in network.nodes.values() for line in node.read_log()]
+    for event in ("directory_cache_ignored", "directory_refused", "access_file_damaged"):
+        harness.add_bound("node_error", f"lines of {event}", events.count(event), 0)
+
+
 UPGRADE_SCENARIOS: dict[str, Callable[[Harness], None]] = {
     "upgrades": lambda harness: run_upgrades(harness, connector_count=1),
     "upgrades_with_replica": lambda harness: run_upgrades(harness, connector_count=2),
     "failed_upgrades": run_failed_upgrades,
+    "previous_release": run_previous_release,
 }

@@ -1,7 +1,7 @@
 //! Commits the waiting enrollments, or the waiting renewals, as one entry of the log.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::VecDeque,
     sync::{Arc, PoisonError},
     time::Duration,
 };
@@ -10,7 +10,7 @@ use tokio::{
     sync::{Mutex, oneshot},
     time::{Instant, sleep_until},
 };
-use weir_directory::{Credential, Directory, GroupId, Name, Role, Scope, Selection, SignedCredential};
+use weir_directory::{Credential, Directory, Name, Role, Scope, SignedCredential};
 use weir_enrollment::{
     PackedUpdate,
     api::{EnrollRequest, Grant, Refusal},
@@ -26,7 +26,6 @@ use crate::{
 };
 
 const MAX_BATCH_SIZE: usize = 1024;
-const MAX_UPDATE_CACHE_SIZE: usize = 16 << 20;
 /// Each entry costs a few relays a poll.
 const MIN_COMMIT_INTERVAL: Duration = Duration::from_millis(20);
 /// The lifetime of a client's credential while no relay holds its enrollment. The loss of the database could then leave
@@ -53,31 +52,17 @@ pub(crate) struct EnrollmentQueue {
     waiting: std::sync::Mutex<VecDeque<Waiter>>,
     /// Locked by the caller that commits the next batch.
     last_commit_at: Mutex<Option<Instant>>,
-    update_cache: std::sync::Mutex<UpdateCache>,
-}
-
-/// The whole directories that new clients have got.
-#[derive(Default)]
-struct UpdateCache {
-    public_hash: [u8; 32],
-    size: usize,
-    updates: BTreeMap<Selection, PackedUpdate>,
-}
-
-/// What a client has of the directory. The default is nothing.
-#[derive(Default)]
-pub(crate) struct HeldDirectory {
-    pub version: u64,
-    pub groups: Vec<GroupId>,
+    /// The whole public directory, which each new client gets.
+    public_update: std::sync::Mutex<Option<PackedUpdate>>,
 }
 
 impl EnrollmentQueue {
-    /// A client also gets what it lacks of the directory.
+    /// A client also gets what it lacks of the directory, whose `held_version` is 0 at an enrollment.
     pub async fn issue_grant(
         &self,
         controller: &Controller,
         request: CredentialRequest,
-        held: HeldDirectory,
+        held_version: u64,
         version: Option<Name>,
     ) -> Result<Grant, Error> {
         let is_enrollment = !matches!(request, CredentialRequest::Renewal(..));
@@ -93,41 +78,27 @@ impl EnrollmentQueue {
             credential.expires_at = credential.expires_at.min(credential.issued_at + PROVISIONAL_LIFETIME.as_secs());
         }
         // Other roles poll. A client can ask only the relays in its cache, which may be lost or outdated.
-        let needs_update = is_enrollment || role == Role::Client;
-        let directory = needs_update.then(|| self.get_update(&snapshot.directory, &credential, &held)).flatten();
+        let is_behind = (is_enrollment || role == Role::Client) && held_version < snapshot.directory.version();
         Ok(Grant {
             signed_credential: snapshot.authority.sign_credential(credential),
             chain: snapshot.authority.chain().clone(),
             controllers: snapshot.authority.controllers.clone(),
-            directory,
+            directory: is_behind.then(|| self.get_update(&snapshot.directory, held_version, role.into())),
             sealed_session: None,
         })
     }
 
-    /// A node that enrolls gets the whole directory, and a client what it lacks.
-    fn get_update(&self, directory: &Directory, credential: &Credential, held: &HeldDirectory) -> Option<PackedUpdate> {
-        if credential.role != Role::Client {
-            return Some(PackedUpdate::pack(directory.create_update(0, Scope::Full)));
+    fn get_update(&self, directory: &Directory, held_version: u64, scope: Scope) -> PackedUpdate {
+        let create_update = || PackedUpdate::pack(directory.create_update(held_version, scope));
+        if held_version > 0 || scope != Scope::Public {
+            return create_update();
         }
-        if held.version > 0 {
-            let selection = directory.select_services(credential, held.version, &held.groups);
-            let create_update = || PackedUpdate::pack(directory.create_client_update(held.version, selection.as_ref()));
-            return (held.version < directory.version()).then(create_update);
-        }
-        let selection = Selection::from_groups(&directory.get_policy_groups(credential));
-        let UpdateCache { public_hash, size, updates } =
-            &mut *self.update_cache.lock().unwrap_or_else(PoisonError::into_inner);
-        // A revocation changes the head, and none of the public records or services.
-        if *public_hash != directory.head().public_hash || *size > MAX_UPDATE_CACHE_SIZE {
-            (*public_hash, *size, *updates) = (directory.head().public_hash, 0, BTreeMap::new());
-        }
-        let update = updates.entry(selection).or_insert_with_key(|selection| {
-            let update = PackedUpdate::pack(directory.create_client_update(0, Some(selection)));
-            *size += update.get_packed_size() + update.head.bytes().len();
-            update
-        });
+        let mut cached = self.public_update.lock().unwrap_or_else(PoisonError::into_inner);
+        // A revocation changes the head, and none of the public records.
+        cached.take_if(|update| update.head.public_hash != directory.head().public_hash);
+        let mut update = cached.get_or_insert_with(create_update).clone();
         update.head = directory.head().clone();
-        Some(update.clone())
+        update
     }
 
     async fn submit_request(

@@ -5,7 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use weir_directory::{AdmissionError, Credential, Endorsement, Role, Signed, encode};
+use weir_directory::{AdmissionError, Credential, Endorsement, Role, Scope, Signed, encode};
 use weir_enrollment::{
     api::{FetchCondition, FetchReply, FetchRequest},
     get_unix_seconds,
@@ -46,15 +46,9 @@ impl Controller {
     }
 
     /// It reads no database.
-    pub(crate) fn answer_fetch(
-        &self,
-        credential: &Credential,
-        request: FetchRequest,
-        schedule: &CheckSchedule,
-    ) -> Result<FetchReply, Error> {
+    pub(crate) fn answer_fetch(&self, request: FetchRequest, schedule: &CheckSchedule) -> Result<FetchReply, Error> {
         self.check_caught_up()?;
-        let (FetchRequest { held_version, held_groups, condition }, directory) =
-            (request, &self.get_snapshot().directory);
+        let (FetchRequest { held_version, condition }, directory) = (request, &self.get_snapshot().directory);
         let (is_needed, check_interval) = match condition {
             FetchCondition::ConnectorsDiffer(digest) => {
                 (digest != directory.compute_connector_digest(), schedule.reserve_interval(Instant::now()))
@@ -62,8 +56,7 @@ impl Controller {
             _ => (true, Duration::ZERO),
         };
         let update = (is_needed && held_version < directory.version())
-            .then(|| directory.select_services(credential, held_version, &held_groups))
-            .map(|selection| Box::new(directory.create_client_update(held_version, selection.as_ref())))
+            .then(|| Box::new(directory.create_update(held_version, Scope::Public)))
             .filter(|it| !matches!(condition, FetchCondition::MaxSize(size) if encode(it).len() > size as usize));
         Ok(FetchReply { update, unix_time: get_unix_seconds(), check_interval })
     }

@@ -34,7 +34,7 @@ use crate::{
     config::ControllerConfig,
     controller::Controller,
     database::check_database_setting,
-    enrollment_queue::{CredentialRequest, EnrollmentQueue, HeldDirectory},
+    enrollment_queue::{CredentialRequest, EnrollmentQueue},
     error::{Error, refuse_input},
     freshness::CheckSchedule,
     http_connection::{Request, close_after, serve_requests},
@@ -289,8 +289,7 @@ impl Caller<'_> {
         self.controller.check_token(&request).await?;
         self.permit.release();
         self.controller.wait_for_startup().await?;
-        let request = CredentialRequest::Enrollment(request);
-        self.shared.enrollments.issue_grant(self.controller, request, HeldDirectory::default(), version).await
+        self.shared.enrollments.issue_grant(self.controller, CredentialRequest::Enrollment(request), 0, version).await
     }
 
     fn get_logins(&self) -> Result<&Arc<Logins>, Refusal> {
@@ -313,16 +312,14 @@ impl Caller<'_> {
         };
         self.permit.release();
         let request = CredentialRequest::Login(admission.into());
-        let grant =
-            self.shared.enrollments.issue_grant(self.controller, request, HeldDirectory::default(), version).await?;
+        let grant = self.shared.enrollments.issue_grant(self.controller, request, 0, version).await?;
         let sealed_session = Some(logins.seal_session(&grant.signed_credential.credential, &session));
         Ok(LoginReply::Granted(Grant { sealed_session, ..grant }.into()))
     }
 
     async fn handle_renew(&self, request: Request) -> Result<Grant, Error> {
         let (signed, version) = (self.authenticate_node(&request)?, read_version(&request));
-        let RenewRequest { held_version, held_groups, sealed_session } =
-            read_body(request, MAX_LOGIN_REQUEST_SIZE).await?;
+        let RenewRequest { held_version, sealed_session } = read_body(request, MAX_LOGIN_REQUEST_SIZE).await?;
         self.controller.check_caught_up()?;
         let is_signed_in = || {
             let (snapshot, credential) = (self.controller.get_snapshot(), &signed.credential);
@@ -336,15 +333,13 @@ impl Caller<'_> {
             _ => (None, None),
         };
         let request = CredentialRequest::Renewal(signed, confirmation.map(Box::new));
-        let held = HeldDirectory { version: held_version, groups: held_groups };
-        let grant = self.shared.renewals.issue_grant(self.controller, request, held, version).await?;
+        let grant = self.shared.renewals.issue_grant(self.controller, request, held_version, version).await?;
         Ok(Grant { sealed_session, ..grant })
     }
 
     async fn handle_fetch(&self, request: Request) -> Result<FetchReply, Error> {
-        let signed = self.authenticate_node(&request)?;
-        let request = read_body(request, MAX_ENROLL_REQUEST_SIZE).await?;
-        self.controller.answer_fetch(&signed.credential, request, &self.shared.checks)
+        self.authenticate_node(&request)?;
+        self.controller.answer_fetch(read_body(request, MAX_ENROLL_REQUEST_SIZE).await?, &self.shared.checks)
     }
 
     async fn handle_endorse(&self, request: Request) -> Result<Signed<Endorsement>, Error> {

@@ -59,7 +59,7 @@ impl Authority {
         expires_at: UnixSeconds,
     ) -> Directory {
         let mut hashed = base.map(Directory::clone_contents).unwrap_or_default();
-        hashed.merge_edits(contents, version);
+        hashed.merge_changes(contents.stamp_changes(&hashed.contents, version));
         let [public_hash, private_hash] = hashed.compute_hashes();
         let head = Head {
             version,

@@ -1,13 +1,10 @@
 //! The directory's tables, and their encoding as records.
 
-use std::{borrow::Cow, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    Credential, Fingerprint, GroupId, Name, PublicKeys, Record, Role, Service, Table, UnknownRecordError,
-    hash_tree::Hash, table::Key,
-};
+use crate::{Fingerprint, GroupId, Name, PublicKeys, Record, Role, Service, Table, UnknownRecordError, table::Key};
 
 /// The key of the only entry of [`Contents::settings`].
 const NETWORK_KEY: &str = "network";
@@ -54,7 +51,7 @@ pub struct Settings {
 /// Which records a copy of the directory holds.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Scope {
-    /// The records of even kinds. Those of odd kinds concern identities and services, and a client gets only its own.
+    /// The records of even kinds. Those of odd kinds concern identities, and are withheld from clients.
     Public,
     Full,
 }
@@ -78,10 +75,6 @@ impl Key for UnknownKey {
     type Borrowed = Self;
 }
 
-impl Key for GroupId {
-    type Borrowed = Self;
-}
-
 impl Key for (Name, u64) {
     type Borrowed = Self;
 }
@@ -93,11 +86,7 @@ pub struct Contents {
     pub groups: Table<GroupId>,
     pub relays: Table<Relay>,
     pub connectors: Table<Connector>,
-    /// A client has only some. See [`crate::Directory::get_held_groups`].
     pub services: Table<Service>,
-    /// The hash of each group's services, and the root of the service index. The authority derives both.
-    pub(crate) group_hashes: Table<Hash, GroupId>,
-    pub(crate) service_root: Table<Hash, ()>,
     pub settings: Table<Settings>,
     /// The TOML text of each key of the topology's `[client]`.
     pub client_defaults: Table<String>,
@@ -122,10 +111,6 @@ pub struct Contents {
     unknown: Table<Box<[u8]>, UnknownKey>,
 }
 
-pub(crate) const IDENTITY_KIND: (u16, bool) = (1, true);
-pub(crate) const USER_KIND: (u16, bool) = (17, false);
-pub(crate) const SERVICE_KIND: (u16, bool) = (19, true);
-
 /// Lists each known table with the kind and the criticality of its records.
 macro_rules! for_each_table {
     ($operation:ident) => {
@@ -135,7 +120,7 @@ macro_rules! for_each_table {
             groups(4, true),
             relays(6, true),
             connectors(8, true),
-            service_root(10, true),
+            services(10, true),
             settings(12, false),
             client_defaults(14, false),
             identities(1, true),
@@ -146,9 +131,7 @@ macro_rules! for_each_table {
             admins(11, false),
             token_groups(13, false),
             revoked_devices(15, true),
-            users(17, false),
-            services(19, true),
-            group_hashes(21, true)
+            users(17, false)
         )
     };
 }
@@ -176,21 +159,6 @@ impl Contents {
     pub fn revoke_device(&mut self, name: &Name, generation: u64) {
         if !self.is_revoked(name, generation) {
             self.revoked_devices.insert((name.clone(), generation), generation);
-        }
-    }
-
-    /// See [`crate::Directory::get_groups`].
-    pub(crate) fn get_groups<'a>(&'a self, credential: &'a Credential) -> &'a [GroupId] {
-        let identity = self.identities.get(credential.name.as_str());
-        identity.and_then(|identity| identity.groups.as_deref()).unwrap_or(&credential.groups)
-    }
-
-    /// See [`crate::Directory::get_policy_groups`].
-    pub(crate) fn get_policy_groups<'a>(&'a self, credential: &'a Credential) -> Cow<'a, [GroupId]> {
-        let groups = self.get_groups(credential);
-        match self.users.get(credential.name.as_str()) {
-            Some(id) if credential.role == Role::Client => [groups, &[*id]].concat().into(),
-            _ => groups.into(),
         }
     }
 

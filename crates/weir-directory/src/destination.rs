@@ -69,12 +69,6 @@ impl Destination {
         Ok(Self { host: normalize_host(name), record_type: Some(record_type), ..checked.ok_or(DestinationError)? })
     }
 
-    /// Returns `NAME.weir`.
-    pub fn from_service_name(name: &Name) -> Self {
-        let host = format!("{name}{DOMAIN_SUFFIX}");
-        Self { host, port: None, protocol: Protocol::Tcp, record_type: None, source_port: None }
-    }
-
     pub fn from_address(address: IpAddr, port: Option<u16>) -> Self {
         Self {
             host: address.to_canonical().to_string(),

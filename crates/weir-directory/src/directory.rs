@@ -13,8 +13,6 @@ use crate::{
     head::verify_head,
     migration,
     resolution::HostIndex,
-    service_index::{ServiceIndex, hash_groups},
-    service_view::ServiceView,
     update::Changes,
 };
 
@@ -30,10 +28,6 @@ pub enum DirectoryError {
     HashMismatch,
     #[error("the directory lacks a revocation that an older version has")]
     DroppedRevocation,
-    #[error("the services have changed, and the directory update has none")]
-    MissingServices,
-    #[error("the directory update is for groups that are not proven to be this client's")]
-    UnprovenGroups,
     #[error("a record of kind {kind} in the directory update is malformed")]
     MalformedRecord { kind: u16 },
     #[error("the directory is from a later release: {0}")]
@@ -54,40 +48,17 @@ pub(crate) struct HashedContents {
     pub contents: Contents,
     /// Of the public and of the private records.
     trees: [HashTree; 2],
-    service_index: ServiceIndex,
 }
 
 impl HashedContents {
     /// Its cost depends on the size of `changes`, and only logarithmically on that of the contents.
-    fn merge_changes(&mut self, changes: Contents) {
+    pub fn merge_changes(&mut self, changes: Contents) {
         let mut leaves = [Vec::new(), Vec::new()];
         changes.visit_records(None, Scope::Full, &mut |version, record| {
             leaves[usize::from(!Scope::Public.includes_kind(record.kind))].push(Leaf::new(version, &record));
         });
         self.trees.iter_mut().zip(leaves).for_each(|(tree, leaves)| tree.insert_leaves(leaves));
-        let previous = self.contents.clone();
         self.contents.merge_changes(changes);
-        self.service_index.update_leaves(&previous, &self.contents);
-    }
-
-    /// Merges what differs in `edited` at `version`, and then the records that derive from the services.
-    pub fn merge_edits(&mut self, edited: &Contents, version: u64) {
-        let changes = edited.stamp_changes(&self.contents, version);
-        let has_service_changes = changes.services.has_entries() || changes.group_hashes.has_entries();
-        self.merge_changes(changes);
-        // No update holds a record of version 0, which is that of an empty log.
-        if version == 0 {
-            return;
-        }
-        // A directory of format 1 has no derived records.
-        if has_service_changes || self.contents.service_root.get(&()).is_none() {
-            let mut edited = self.contents.clone();
-            edited.group_hashes.replace_all(hash_groups(&edited.services, |_| true));
-            self.merge_changes(edited.stamp_changes(&self.contents, version));
-        }
-        let mut edited = self.contents.clone();
-        edited.service_root.insert((), self.service_index.compute_root());
-        self.merge_changes(edited.stamp_changes(&self.contents, version));
     }
 
     /// Returns the public and the private hash.
@@ -101,29 +72,20 @@ impl HashedContents {
 pub struct Directory {
     head: Signed<Head>,
     pub(crate) contents: Contents,
-    pub(crate) trees: [HashTree; 2],
-    /// Empty in a client's view.
-    pub(crate) service_index: ServiceIndex,
-    /// `None` if `contents` has every service.
-    pub(crate) view: Option<ServiceView>,
-    /// Counts the changes of `view` at this version.
-    pub(crate) revision: u64,
+    trees: [HashTree; 2],
     /// What the head's hashes cover, if an earlier release has signed it.
     format_1: Option<Arc<migration::Contents>>,
     mesh: OnceLock<Mesh>,
-    /// Shared by the versions that have the same services.
-    pub(crate) host_index: Arc<OnceLock<HostIndex>>,
+    pub(crate) host_index: OnceLock<HostIndex>,
 }
 
 impl Directory {
-    pub(crate) fn new(head: Signed<Head>, HashedContents { contents, trees, service_index }: HashedContents) -> Self {
-        let (view, revision, format_1, mesh, host_index) = Default::default();
-        Self { head, contents, trees, service_index, view, revision, format_1, mesh, host_index }
+    pub(crate) fn new(head: Signed<Head>, HashedContents { contents, trees }: HashedContents) -> Self {
+        Self { head, contents, trees, format_1: None, mesh: OnceLock::new(), host_index: OnceLock::new() }
     }
 
     pub(crate) fn clone_contents(&self) -> HashedContents {
-        let (contents, trees) = (self.contents.clone(), self.trees.clone());
-        HashedContents { contents, trees, service_index: self.service_index.clone() }
+        HashedContents { contents: self.contents.clone(), trees: self.trees.clone() }
     }
 
     /// Verifies `update` and applies it to `current`. Without a current directory, `chain` is the trust anchor.
@@ -131,15 +93,11 @@ impl Directory {
         current: Option<&Self>,
         chain: &KeyChain,
         scope: Scope,
-        mut update: Update,
+        update: Update,
     ) -> Result<Self, DirectoryError> {
-        let services = update.replace_services(None).filter(|_| scope == Scope::Public);
         let Update { head, base_version, changes } = update;
         let current_version = current.map_or(0, Self::version);
-        // A client that enrolls again can have other groups at the same version.
-        let replaced =
-            current.filter(|it| it.head == head && services.as_ref().is_some_and(|new| new.changes_groups_of(it)));
-        if head.version <= current_version && replaced.is_none() {
+        if head.version <= current_version {
             return Err(DirectoryError::NotNewer { offered: head.version, current: current_version });
         }
         if base_version > current_version {
@@ -150,7 +108,7 @@ impl Directory {
         }
         head.check_records()?;
         let (base, changes, format_1) = match changes {
-            Changes::Records(records) | Changes::View(records, _) => {
+            Changes::Records(records) => {
                 let changes = Contents::decode_records(records, scope);
                 let changes = changes.map_err(|kind| DirectoryError::MalformedRecord { kind })?;
                 (current.filter(|_| base_version > 0), changes, None)
@@ -173,26 +131,7 @@ impl Directory {
         if scope == Scope::Full && current.is_some_and(|it| hashed.contents.drops_revocation_of(&it.contents)) {
             return Err(DirectoryError::DroppedRevocation);
         }
-        let revision = replaced.map_or(0, |it| it.revision + 1);
-        let mut directory = Self { format_1, revision, ..Self::new(head, hashed) };
-        let root = directory.contents.service_root.get(&());
-        let unchanged = current.filter(|it| root.is_some() && it.contents.service_root.get(&()) == root);
-        match (services, unchanged) {
-            (Some(services), _) => {
-                directory.view = Some(services.apply_to(&mut directory.contents)?);
-                directory.service_index = ServiceIndex::default();
-            }
-            (None, Some(current)) => {
-                directory.host_index = current.host_index.clone();
-                if scope == Scope::Public {
-                    directory.contents.services = current.contents.services.clone();
-                    (directory.view, directory.service_index) = (current.view.clone(), current.service_index.clone());
-                }
-            }
-            (None, None) if scope == Scope::Public && root.is_some() => return Err(DirectoryError::MissingServices),
-            (None, None) => {}
-        }
-        Ok(directory)
+        Ok(Self { format_1, ..Self::new(head, hashed) })
     }
 
     /// Checks that it may replace `current`, which need not be the directory that it was verified against.
@@ -208,8 +147,7 @@ impl Directory {
         }
     }
 
-    /// Returns what a node that holds `base_version` needs to reach this version. [`Scope::Public`] leaves out the
-    /// services, which [`Self::create_client_update`] adds.
+    /// Returns what a node that holds `base_version` needs to reach this version.
     pub fn create_update(&self, base_version: u64, scope: Scope) -> Update {
         self.encode_changes(&self.contents, base_version, scope)
     }
@@ -246,11 +184,6 @@ impl Directory {
 
     pub fn version(&self) -> u64 {
         self.head.version
-    }
-
-    /// Compares the versions, and then the changes that a client has made to its view within one.
-    pub fn is_newer_than(&self, other: &Self) -> bool {
-        (self.version(), self.revision) > (other.version(), other.revision)
     }
 
     pub fn contents(&self) -> &Contents {
@@ -330,12 +263,17 @@ impl Directory {
 
     /// Returns the groups that the holder of `credential` is in now.
     pub fn get_groups<'a>(&'a self, credential: &'a Credential) -> &'a [GroupId] {
-        self.contents.get_groups(credential)
+        let identity = self.contents.identities.get(credential.name.as_str());
+        identity.and_then(|identity| identity.groups.as_deref()).unwrap_or(&credential.groups)
     }
 
     /// Returns the ids to pass to [`Self::authorize`]: the groups, and the holder's own id if a policy names the holder.
     pub fn get_policy_groups<'a>(&'a self, credential: &'a Credential) -> Cow<'a, [GroupId]> {
-        self.contents.get_policy_groups(credential)
+        let groups = self.get_groups(credential);
+        match self.contents.users.get(credential.name.as_str()) {
+            Some(id) if credential.role == Role::Client => [groups, &[*id]].concat().into(),
+            _ => groups.into(),
+        }
     }
 
     /// Applies the policy, which denies by default.

@@ -31,8 +31,6 @@ mod record;
 mod report;
 mod resolution;
 mod service;
-mod service_index;
-mod service_view;
 mod signed;
 mod status;
 mod store;
@@ -61,8 +59,6 @@ pub use record::{Record, UnknownRecordError};
 pub use report::{NodeReport, SessionSummary};
 pub use resolution::PortError;
 pub use service::{Service, ServiceHealth, TargetAddress};
-pub use service_index::ServiceKey;
-pub use service_view::{MAX_LOOKUP_KEY_COUNT, Selection, ServiceLookup, ServiceUpdate};
 pub use signed::{Signable, Signed};
 pub use status::{
     ConnectorLoss, ConnectorStatus, MAX_STATUS_SIZE, RelayStatus, SignedStatus, Status, StatusBody, StatusTable,

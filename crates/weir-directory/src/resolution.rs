@@ -129,20 +129,13 @@ impl Directory {
         if ports.is_empty() { Ok(None) } else { Err(PortError { destination: destination.clone(), ports }) }
     }
 
-    /// Leaves out the services that a client has only looked up.
     pub fn list_hosts(&self) -> impl Iterator<Item = (&Name, &HostEntry)> {
-        let services = self.contents.services.iter().filter(|(name, _)| self.is_service_subscribed(name));
-        services.flat_map(|(name, service)| service.hosts.iter().map(move |host| (name, host)))
+        self.contents.services.iter().flat_map(|(name, service)| service.hosts.iter().map(move |host| (name, host)))
     }
 
     /// Returns the name of the service that `destination` means, which need not exist.
     pub fn resolve_destination(&self, destination: &Destination) -> Option<Name> {
         self.find_host(destination).ok()?.cloned().or_else(|| destination.to_service_name())
-    }
-
-    /// Returns the entry of the service that `destination` means.
-    pub fn find_service(&self, destination: &Destination) -> Option<&Service> {
-        self.contents.services.get(self.resolve_destination(destination)?.as_str())
     }
 
     /// Whether `destination` still leads to `service`. A host without a port does so although another service has come

@@ -58,16 +58,9 @@ impl StateDirectory {
     pub fn load_directory(&self, identity: &Identity) -> Result<Option<Directory>, StoreError> {
         // A renewal can bring a longer key chain than the cached directory has, so only the root is required.
         let root = KeyChain::new(identity.chain.root());
-        let apply_update = |file_name, base: Option<&Directory>, update: Update| {
-            let credential = identity.credential();
-            // Tools that provision a network save the controller's copy for every node.
-            let result = if credential.role == Role::Client && update.has_private_records() {
-                let directory = Directory::apply_update(base, &root, Scope::Full, update);
-                directory.and_then(|it| it.create_client_view(&it.get_policy_groups(credential)))
-            } else {
-                Directory::apply_update(base, &root, credential.role.into(), update)
-            };
-            result.map_err(|error| StoreError::Directory { path: self.0.join(file_name), error })
+        let apply_update = |file_name, base: Option<&Directory>, update| {
+            Directory::apply_update(base, &root, identity.credential().role.into(), update)
+                .map_err(|error| StoreError::Directory { path: self.0.join(file_name), error })
         };
         // The delta is read first, so that a concurrent save cannot remove it after its base has been read.
         let delta = self.load_file::<([u8; 32], Update)>(DELTA_FILE);
@@ -80,7 +73,7 @@ impl StateDirectory {
     }
 
     pub fn save_directory(&self, directory: &Directory) -> Result<(), StoreError> {
-        self.save_file(DIRECTORY_FILE, &directory.create_saved_update(None))?;
+        self.save_file(DIRECTORY_FILE, &directory.create_update(0, Scope::Full))?;
         // A delta that remains has another base's digest, and is ignored.
         let _ = fs::remove_file(self.0.join(DELTA_FILE));
         Ok(())
@@ -96,7 +89,7 @@ impl StateDirectory {
                     && role == Role::Relay
                     && path.exists() =>
             {
-                let bytes = encode_file(&directory.create_saved_update(None));
+                let bytes = encode_file(&directory.create_update(0, Scope::Full));
                 let overwrite_file = || {
                     let mut file = fs::OpenOptions::new().write(true).open(&path)?;
                     file.write_all(&bytes)?;
@@ -175,7 +168,7 @@ impl DirectoryWriter {
     /// Replaces the writer's own copies of `directory`. One that was built separately shares no memory with it.
     pub fn share_directory(&mut self, directory: &Directory) {
         for copy in self.base.iter_mut().map(|(base, _)| base).chain(&mut self.latest) {
-            if copy.head() == directory.head() && copy.get_held_groups() == directory.get_held_groups() {
+            if copy.head() == directory.head() {
                 *copy = directory.clone();
             }
         }
@@ -190,14 +183,14 @@ impl DirectoryWriter {
     fn save_delta(&self, directory: &Directory) -> Option<()> {
         // A renewal also writes the file.
         let (base, (base_size, _)) = self.base.as_ref().filter(|it| Some(it.1) == self.read_base_metadata())?;
-        let delta = directory.create_saved_update(Some(base));
+        let delta = directory.create_update(base.version(), Scope::Full);
         let bytes = encode_file(&(base.head().compute_digest(), &delta));
         if bytes.len() as u64 * MIN_BASE_TO_DELTA_RATIO > *base_size {
             return None;
         }
         // No delta leads to a directory of another branch. The earlier changes were checked when they were saved.
         let latest = self.latest.as_ref()?;
-        let increment = directory.create_saved_update(Some(latest));
+        let increment = directory.create_update(latest.version(), Scope::Full);
         Directory::apply_update(Some(latest), &base.head().chain, self.role.into(), increment).ok()?;
         write_private_file(&self.state_directory.0.join(DELTA_FILE), &bytes).ok()
     }

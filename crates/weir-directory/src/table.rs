@@ -141,19 +141,6 @@ impl<V: Clone + PartialEq, K: Key> Table<V, K> {
         self.set_value(key.clone(), None);
     }
 
-    /// Drops the tombstones and the entries that `is_retained` rejects. No delta leads to the result.
-    pub(crate) fn retain_entries(&mut self, mut is_retained: impl FnMut(&K, &V) -> bool) {
-        for (key, entry) in &self.entries.clone() {
-            if !entry.value.as_ref().is_some_and(|value| is_retained(key, value)) {
-                self.entries.remove::<K>(key);
-            }
-        }
-    }
-
-    pub(crate) fn has_entries(&self) -> bool {
-        !self.entries.is_empty()
-    }
-
     /// Makes the table equal to `values`. Entries that stay the same keep their version.
     pub fn replace_all(&mut self, values: BTreeMap<K, V>) {
         let removed: Vec<_> =
@@ -216,11 +203,6 @@ impl<V: Clone + Serialize + DeserializeOwned, K: Key + Serialize + DeserializeOw
         self.iter_entries_after(base_version).map(move |(key, entry)| Self::encode_entry(kind, key, entry))
     }
 
-    /// Encodes the entry or the tombstone of `key`.
-    pub(crate) fn encode_record(&self, kind: (u16, bool), key: &K) -> Option<(u64, Record)> {
-        Some(Self::encode_entry(kind, key, self.entries.get::<K>(key)?))
-    }
-
     fn encode_entry((kind, is_critical): (u16, bool), key: &K, entry: &Entry<V>) -> (u64, Record) {
         let value = entry.received_bytes.clone().or_else(|| entry.value.as_ref().map(|it| encode(it).into()));
         (entry.version, Record { kind, is_critical, key: encode(key).into(), value })
@@ -241,11 +223,11 @@ mod tests {
 
     #[test]
     fn delta_from_the_recent_keys_equals_that_of_a_scan() {
-        let mut table = Table::<u64, crate::GroupId>::default();
+        let mut table = Table::<u64, (Name, u64)>::default();
         for step in 1..3000u64 {
             // A merge of branches also inserts entries of earlier versions.
             let version = if step % 7 == 0 { step / 6 } else { step / 2 };
-            table.insert_with_version(crate::GroupId((step * step % 1499) as u32), version, step);
+            table.insert_with_version(("a".parse().unwrap(), step * step % 1499), version, step);
         }
         assert!((1..1400).contains(&table.recent_base_version), "{}", table.recent_base_version);
         for base_version in 0..1501 {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Head, Record, Scope, ServiceUpdate, Signed, migration};
+use crate::{Head, Record, Signed, migration};
 
 /// The entries that changed after `base_version`. With a `base_version` of 0 it is a whole directory.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -20,8 +20,6 @@ pub(crate) enum Changes {
     Records(Vec<(u64, Record)>),
     /// A whole directory that an earlier release has signed.
     Format1(Arc<migration::Contents>),
-    /// The public records, and a client's services.
-    View(Vec<(u64, Record)>, Box<ServiceUpdate>),
 }
 
 impl Update {
@@ -33,37 +31,9 @@ impl Update {
     /// Replaces the update's records. It has no effect on a directory that an earlier release has signed.
     pub fn replace_records(&mut self, records: Vec<(u64, Record)>) -> Vec<(u64, Record)> {
         match &mut self.changes {
-            Changes::Records(held) | Changes::View(held, _) => std::mem::replace(held, records),
+            Changes::Records(held) => std::mem::replace(held, records),
             Changes::Format1(_) => Vec::new(),
         }
-    }
-
-    /// Like [`Self::replace_records`], for a client's services.
-    pub fn replace_services(&mut self, services: Option<ServiceUpdate>) -> Option<ServiceUpdate> {
-        if matches!(self.changes, Changes::Format1(_)) {
-            return None;
-        }
-        let records = self.replace_records(Vec::new());
-        let changes = match services {
-            Some(services) => Changes::View(records, services.into()),
-            None => Changes::Records(records),
-        };
-        match std::mem::replace(&mut self.changes, changes) {
-            Changes::View(_, previous) => Some(*previous),
-            _ => None,
-        }
-    }
-
-    pub(crate) fn get_services(&self) -> Option<&ServiceUpdate> {
-        match &self.changes {
-            Changes::View(_, services) => Some(services),
-            _ => None,
-        }
-    }
-
-    /// Returns whether it has a record that only relays and connectors get.
-    pub(crate) fn has_private_records(&self) -> bool {
-        matches!(&self.changes, Changes::Records(it) if it.iter().any(|(_, it)| !Scope::Public.includes_kind(it.kind)))
     }
 }
 

@@ -1,6 +1,12 @@
 //! The client: one task that runs the protocol, and the handle that applications use.
 
-use std::{collections::HashMap, path::PathBuf, sync::Arc, task::Context, time::Duration};
+use std::{
+    collections::{HashMap, VecDeque},
+    path::PathBuf,
+    sync::Arc,
+    task::Context,
+    time::Duration,
+};
 
 use prometheus_client::registry::Registry;
 use tokio::{
@@ -228,7 +234,7 @@ impl Client {
             pings: HashMap::new(),
             next_ping_id: 0,
             measurements: Measurements::default(),
-            lookups: Vec::new(),
+            lookups: VecDeque::new(),
             is_draining: false,
             was_online: true,
             measured_at: Instant::ZERO,
@@ -269,24 +275,14 @@ impl Client {
 
     /// Asks the entry relays for the newest directory, and returns it.
     pub async fn fetch_directory(&self) -> Result<Arc<Directory>, Reason> {
-        self.run_lookup(None).await
-    }
-
-    /// Like [`Self::fetch_directory`]. The result has the service of `destination` even if this client may not use it. To
-    /// find such a service, it sends hashes of the host to the entry relays.
-    pub async fn fetch_service(&self, destination: Destination) -> Result<Arc<Directory>, Reason> {
-        self.run_lookup(Some(destination)).await
-    }
-
-    async fn run_lookup(&self, destination: Option<Destination>) -> Result<Arc<Directory>, Reason> {
         let (sender, receiver) = oneshot::channel();
         self.handle.send(move |worker| {
             worker.record_use();
             let now = worker.endpoint.context.clock.now();
             worker.endpoint.node.start_lookup(now);
-            worker.lookups.push(Lookup { started_at: now, destination, sender });
+            worker.lookups.push_back((now, sender));
         });
-        receiver.await.unwrap_or(Err(Reason::Draining))
+        receiver.await.unwrap_or(Err(Reason::Draining)).map(|()| self.get_directory())
     }
 
     /// Returns the service that lists `destination` among its `hosts`. One that is not listed may be new, so the
@@ -296,7 +292,7 @@ impl Client {
         let is_name = !destination.may_move() || directory.contents().services.get(destination.host()).is_some();
         match directory.find_host(destination) {
             Ok(listed) if listed.is_some() || is_name => Ok(listed.cloned()),
-            _ => Ok(self.fetch_service(destination.clone()).await?.find_host(destination)?.cloned()),
+            _ => Ok(self.fetch_directory().await?.find_host(destination)?.cloned()),
         }
     }
 
@@ -471,7 +467,7 @@ impl Client {
     /// Measures the round trip to each hop of the path to `service`. The service itself is not contacted.
     pub async fn ping(&self, service: &Name) -> PingResult {
         if self.get_directory().contents().services.get(service.as_str()).is_none() {
-            self.fetch_service(Destination::from_service_name(service)).await?;
+            self.fetch_directory().await?;
         }
         let (service, (sender, receiver)) = (service.clone(), oneshot::channel());
         self.handle.send(move |worker| {
@@ -606,13 +602,6 @@ async fn poll_controllers(
     }
 }
 
-/// A call of [`Client::run_lookup`].
-struct Lookup {
-    started_at: Instant,
-    destination: Option<Destination>,
-    sender: oneshot::Sender<Result<Arc<Directory>, Reason>>,
-}
-
 struct ClientWorker {
     endpoint: Endpoint,
     state_directory: Option<StateDirectory>,
@@ -625,7 +614,8 @@ struct ClientWorker {
     pings: HashMap<u64, oneshot::Sender<PingResult>>,
     next_ping_id: u64,
     measurements: Measurements,
-    lookups: Vec<Lookup>,
+    /// The callers of `fetch_directory`, in the order of their start times.
+    lookups: VecDeque<(Instant, oneshot::Sender<Result<(), Reason>>)>,
     is_draining: bool,
     was_online: bool,
     measured_at: Instant,
@@ -734,11 +724,8 @@ impl ClientWorker {
         if *self.groups.borrow() != node.groups() {
             self.groups.send_replace(node.groups().to_vec());
         }
-        for lookup in std::mem::take(&mut self.lookups) {
-            match node.check_lookup(now, lookup.started_at, lookup.destination.as_ref()) {
-                Some(result) => drop(lookup.sender.send(result.map(|()| node.directory().clone()))),
-                None => self.lookups.push(lookup),
-            }
+        while let Some(result) = self.lookups.front().and_then(|&(started_at, _)| node.check_lookup(now, started_at)) {
+            self.lookups.pop_front().into_iter().for_each(|(_, sender)| _ = sender.send(result));
         }
         node.set_renewing(*state.renewal.is_renewing.borrow());
         if let Some(controllers) = node.take_newer_controllers() {

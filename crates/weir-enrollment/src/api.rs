@@ -11,8 +11,8 @@ use aws_lc_rs::digest::{SHA256, digest};
 use data_encoding::{BASE64, BASE64URL_NOPAD};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use weir_directory::{
-    AdmissionError, GroupId, KeyChain, LogBlock, LogPosition, LogTransfer, Name, NodeReport, PublicKeys,
-    SessionSummary, Signature, Signed, SignedCredential, UnixSeconds, Update, VerifyingKey,
+    AdmissionError, KeyChain, LogBlock, LogPosition, LogTransfer, Name, NodeReport, PublicKeys, SessionSummary,
+    Signature, Signed, SignedCredential, UnixSeconds, Update, VerifyingKey,
 };
 
 use crate::PackedUpdate;
@@ -79,8 +79,6 @@ pub struct Grant {
 pub struct RenewRequest {
     /// Of the cached directory, or 0.
     pub held_version: u64,
-    /// The groups whose services it has.
-    pub held_groups: Vec<GroupId>,
     pub sealed_session: Option<Vec<u8>>,
 }
 
@@ -221,7 +219,6 @@ pub enum PollReply {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct FetchRequest {
     pub held_version: u64,
-    pub held_groups: Vec<GroupId>,
     pub condition: FetchCondition,
 }
 

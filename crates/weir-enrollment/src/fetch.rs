@@ -30,8 +30,7 @@ pub async fn fetch_directory(
 ) -> Result<Fetched, Error> {
     // The route and the distance to a controller say nothing about those to the relays.
     let dialer = dialer.fork_history();
-    let held_groups = current.get_held_groups().unwrap_or_default().to_vec();
-    let request = FetchRequest { held_version: current.version(), held_groups, condition };
+    let request = FetchRequest { held_version: current.version(), condition };
     let client = Client::for_node(&dialer, identity, Some(current));
     let (FetchReply { update, unix_time, check_interval }, _) =
         client.send_observed_request(FETCH_PATH, &request, FETCH_TIMEOUT, record_progress).await?;

@@ -153,9 +153,7 @@ async fn request_renewal(
     let mut client = Client::for_node(dialer, identity, directory.as_ref());
     client.addresses.retain(|address| !controllers.contains(address));
     client.addresses.splice(..0, controllers);
-    let held_groups = directory.as_ref().and_then(Directory::get_held_groups).unwrap_or_default().to_vec();
-    let sealed_session = state_directory.load_file(SESSION_FILE).ok().flatten();
-    let request = RenewRequest { held_version, held_groups, sealed_session };
+    let request = RenewRequest { held_version, sealed_session: state_directory.load_file(SESSION_FILE).ok().flatten() };
     let (mut grant, address) = client.send_observed_request(RENEW_PATH, &request, RENEW_TIMEOUT, &|| ()).await?;
     add_fallback_addresses(&mut grant, &identity.controllers, &address);
     Ok(Renewal::new(state_directory, identity.keys.clone(), grant))

@@ -100,10 +100,6 @@ impl ProxiedNames {
             return name.filter(|name| self.directory.contents().services.get(name.as_str()).is_some());
         }
         let listed = self.directory.find_host(&destination).ok()?.cloned();
-        // Neither the PAC file nor the device captures the hosts of a service that was only looked up.
-        if listed.as_ref().is_some_and(|service| !self.directory.is_service_subscribed(service)) {
-            return None;
-        }
         // The access network may answer a bare name, and may have an address that a service's subnet has too.
         if self.is_device {
             return listed.filter(|_| destination.get_address().is_none() && host.contains('.'));

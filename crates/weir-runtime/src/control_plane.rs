@@ -77,7 +77,8 @@ impl NodeState {
             tracing::warn!(event = "directory_cache_ignored", %error);
             None
         });
-        let cache = DirectoryCache::new(state_directory.clone(), role, directory.as_ref());
+        let cache =
+            DirectoryCache::new(state_directory.clone(), role, directory.as_ref().map_or(0, Directory::version));
         let mut state = Self::from_parts(Arc::new(identity), directory.map(Arc::new), Some(cache.clone()));
         state.tasks.spawn(weir_enrollment::run_observed_renewal(
             dialer.clone(),
@@ -120,7 +121,7 @@ impl NodeState {
 
 /// Sends `directory` to [`NodeState::directory`] if it is newer.
 pub fn publish_directory(sender: &watch::Sender<Option<Arc<Directory>>>, directory: &Arc<Directory>) {
-    let is_older = |held: &Option<Arc<Directory>>| held.as_ref().is_none_or(|it| directory.is_newer_than(it));
+    let is_older = |held: &Option<Arc<Directory>>| held.as_ref().is_none_or(|it| it.version() < directory.version());
     // The first check avoids the write lock, and the second covers a concurrent publisher.
     if is_older(&sender.borrow()) {
         sender.send_if_modified(|held| is_older(held).then(|| *held = Some(directory.clone())).is_some());

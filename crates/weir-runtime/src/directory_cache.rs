@@ -6,7 +6,7 @@ use std::{
 };
 
 use tokio::sync::watch;
-use weir_directory::{Directory, DirectoryWriter, GroupId, Role, StateDirectory, StoreError};
+use weir_directory::{Directory, DirectoryWriter, Role, StateDirectory, StoreError};
 
 /// How long a stalled disk may delay a revocation or an exit.
 const SAVE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -14,24 +14,17 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Decoding and encoding a directory of this size leaves a few MiB of freed heap.
 const MIN_TRIMMED_FILE_SIZE: u64 = 256 << 10;
 
-/// A directory's version, and the groups whose services a client's copy has. Lookups are not saved.
-type SavedState = (u64, Option<Vec<GroupId>>);
-
-fn get_saved_state(directory: &Directory) -> SavedState {
-    (directory.version(), directory.get_held_groups().map(<[_]>::to_vec))
-}
-
 #[derive(Clone)]
 pub(crate) struct DirectoryCache {
     pub state_directory: StateDirectory,
-    /// Locked during a write, so that an older version never replaces a newer one.
-    writer: Arc<Mutex<(DirectoryWriter, SavedState)>>,
+    /// With the saved version. Locked during a write, so that an older version never replaces a newer one.
+    writer: Arc<Mutex<(DirectoryWriter, u64)>>,
 }
 
 impl DirectoryCache {
-    pub fn new(state_directory: StateDirectory, role: Role, saved: Option<&Directory>) -> Self {
+    pub fn new(state_directory: StateDirectory, role: Role, saved_version: u64) -> Self {
         let writer = DirectoryWriter::new(state_directory.clone(), role);
-        Self { state_directory, writer: Arc::new(Mutex::new((writer, saved.map(get_saved_state).unwrap_or_default()))) }
+        Self { state_directory, writer: Arc::new(Mutex::new((writer, saved_version))) }
     }
 
     /// Saves each directory that is published, and repeats a failed write until it succeeds.
@@ -59,14 +52,13 @@ impl DirectoryCache {
     async fn save(&self, directory: Arc<Directory>, is_published: bool) -> Result<(), StoreError> {
         let (writer, runtime) = (self.writer.clone(), tokio::runtime::Handle::current());
         let write_file = move || {
-            let (writer, saved_state) = &mut *writer.lock().unwrap_or_else(PoisonError::into_inner);
-            let state = get_saved_state(&directory);
-            if state.0 >= saved_state.0 && state != *saved_state {
+            let (writer, saved_version) = &mut *writer.lock().unwrap_or_else(PoisonError::into_inner);
+            if *saved_version < directory.version() {
                 writer.save_directory(&directory)?;
-                *saved_state = state;
+                *saved_version = directory.version();
                 if writer
                     .get_base_size()
-                    .is_some_and(|(version, size)| version == saved_state.0 && size >= MIN_TRIMMED_FILE_SIZE)
+                    .is_some_and(|(version, size)| version == *saved_version && size >= MIN_TRIMMED_FILE_SIZE)
                 {
                     runtime.spawn(crate::heap::trim_after_delay());
                 }

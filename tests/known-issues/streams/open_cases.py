@@ -4,7 +4,6 @@
 It fails only if a reply takes over max_delay=5 seconds, or with case=re_enrollment if a stream is refused.
 
 case=unhealthy (replica=kill|pause|drop), offline, last_relays, large_update, re_enrollment or restart.
-With allowed=0, the clients may not use the services that a large update adds.
 case=client_stop times the service's resets instead. Harness: bugs/streams/harness.py, unchanged, and sites.py.
 """
 
@@ -101,8 +100,6 @@ async def run_scenario():
     elif case in ("large_update", "re_enrollment"):
         for index, name in enumerate(network.clients):
             network.set_link(f"slow_{index}", network.relays, [name], rate=get_option("rate", 128000), queue_time=0.5)
-        if not get_option("allowed", 1):
-            topology["policy"][0].update(sites=[], services=[it["name"] for it in topology["service"]])
         topology["service"] += [
             dict(
                 name=f"app-{index:04}",

@@ -31,9 +31,6 @@ fn load_key_index(node: &Node) -> u32 {
     node.state_directory.load_identity().unwrap().unwrap().signed_credential.key_index
 }
 
-/// A client gets only the services that it may use.
-const SITE_POLICY: &str = "[[policy]]\nusers = ['ada']\nsites = ['york']\n";
-
 #[tokio::test]
 async fn credential_that_cannot_be_saved_is_used_and_saved_later() {
     for name in ["york-0", "ada"] {
@@ -77,7 +74,7 @@ async fn reply_that_keeps_arriving_outlasts_the_timeout() {
         |index: u32| data_encoding::HEXLOWER.encode(&weir_enrollment::Token::hash_secret(&index.to_le_bytes()));
     let format_service = |index| format!("[[service]]\nname = '{}'\nsite = 'york'\nport = 1\n", create_name(index));
     let services: String = (0..8000).map(format_service).collect();
-    network.apply_topology(&format!("{TOPOLOGY}{SITE_POLICY}{services}")).await.unwrap();
+    network.apply_topology(&format!("{TOPOLOGY}{services}")).await.unwrap();
     let client = Client {
         dialer: &create_dialer(),
         addresses: vec![listener.local_addr().unwrap().to_string()],
@@ -168,7 +165,7 @@ async fn client_fetches_an_update_only_under_its_condition() {
     let format_service = |index| format!("[[service]]\nname = \"service-{index:030}\"\nsite = \"york\"\nport = 80\n");
     for (count, expected) in [(1, [true, true, false]), (400, [true, false, false])] {
         network
-            .apply_topology(&format!("{TOPOLOGY}{SITE_POLICY}{}", (0..count).map(format_service).collect::<String>()))
+            .apply_topology(&format!("{TOPOLOGY}{}", (0..count).map(format_service).collect::<String>()))
             .await
             .unwrap();
         for (condition, expected) in [FetchCondition::Always, small, connectors].into_iter().zip(expected) {

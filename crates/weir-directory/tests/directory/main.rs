@@ -4,7 +4,6 @@ mod admission;
 mod health;
 mod mesh;
 mod records;
-mod service_views;
 mod statuses;
 mod store;
 mod support;

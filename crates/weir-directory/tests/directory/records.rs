@@ -20,10 +20,8 @@ fn hash_bytes(bytes: &[u8]) -> [u8; 32] {
 
 /// `leaves` are paths and hashes, in order.
 fn hash_subtree(leaves: &[([u8; 32], [u8; 32])], depth: usize) -> [u8; 32] {
-    match leaves {
-        [] => return [0; 32],
-        [(path, hash)] => return compute_hash(&(2u8, path, hash)),
-        _ => {}
+    if leaves.len() <= 32 {
+        return hash_bytes(&[2].into_iter().chain(leaves.iter().flat_map(|(_, hash)| *hash)).collect::<Vec<_>>());
     }
     let (left, right): (Vec<_>, Vec<_>) = leaves.iter().partition(|(path, _)| path[depth / 8] << (depth % 8) < 0x80);
     compute_hash(&(1u8, hash_subtree(&left, depth + 1), hash_subtree(&right, depth + 1)))
@@ -64,9 +62,6 @@ fn create_later_records() -> Records {
     for (_, record) in &mut records {
         record.value = record.value.take().map(|value| [&value[..], &[7, 8, 9]].concat().into());
     }
-    // The hashes of the groups and the root of the services follow from the longer values.
-    let contents = Contents::decode_records(records, Scope::Full).unwrap();
-    let mut records = list_records(&sign_contents(&create_authority(), contents, 1), 0, Scope::Full);
     records.extend([(2, create_record(1000, false)), (2, create_record(1001, false))]);
     records
 }
@@ -89,9 +84,8 @@ fn unknown_kinds_and_appended_fields_are_hashed_and_forwarded() {
     assert_eq!(relay.authorize(&[OPS], "ssh").unwrap().port, 22);
     assert_eq!(encode(&relay.create_update(0, Scope::Full)), encode(&update));
     assert_eq!(list_records(&relay, 1, Scope::Public), [(2, create_record(1000, false))]);
-    let client = apply_update(None, Scope::Public, create_update(&relay, 0, Scope::Public)).unwrap();
+    let client = apply_update(None, Scope::Public, relay.create_update(0, Scope::Public)).unwrap();
     assert_eq!(client.head().compute_digest(), relay.head().compute_digest());
-    assert_eq!(client.authorize(&[OPS], "ssh"), relay.authorize(&[OPS], "ssh"));
 
     for index in [0, records.len() - 1] {
         let (mut altered, mut update) = (records.clone(), update.clone());
@@ -110,8 +104,7 @@ fn a_controller_keeps_the_additions_of_a_later_release_in_edits_and_merges() {
     merged.restamp_differences(&Contents::default());
     for contents in [edited, merged] {
         let records = list_records(&sign_contents(&create_authority(), contents, 3), 0, Scope::Full);
-        // Kinds 10 and 21 hash the versions of the services, which a merge raises.
-        for (_, expected) in create_later_records().into_iter().filter(|(_, it)| ![10, 21].contains(&it.kind)) {
+        for (_, expected) in create_later_records() {
             assert!(records.iter().any(|(_, record)| *record == expected), "{expected:?}");
         }
     }
@@ -173,7 +166,7 @@ fn roaming_timeouts_reach_a_client() {
     contents.set_roaming_timeout(Some(long));
     let service = Service { roaming_timeout: Some(short), ..contents.services.get("ssh").unwrap().clone() };
     contents.services.insert(parse_name("ssh"), service);
-    let update = create_update(&sign_contents(&create_authority(), contents, 1), 0, Scope::Public);
+    let update = sign_contents(&create_authority(), contents, 1).create_update(0, Scope::Public);
     let directory = apply_update(None, Scope::Public, update).unwrap();
     assert_eq!(directory.get_network_roaming_timeout(), Some(long));
     assert_eq!(
@@ -191,12 +184,11 @@ fn no_revocation_or_cutoff_may_be_dropped() {
     };
     let edits: [&dyn Fn(&mut Contents); 3] =
         [&|it| it.revoke_device(&name, 5), &|it| *it = decode_mark(5, &[]), &|it| *it = decode_mark(7, &[1; 8])];
-    let public_records = list_records(&sign_contents(&create_authority(), Contents::default(), 1), 0, Scope::Public);
     for (index, edit) in edits.iter().enumerate() {
         let mut contents = Contents::default();
         edit(&mut contents);
         let held = sign_contents(&create_authority(), contents, 1);
-        assert_eq!(list_records(&held, 0, Scope::Public), public_records, "edit {index}");
+        assert_eq!(list_records(&held, 0, Scope::Public), [], "edit {index}");
         let fork = sign_contents(&create_authority(), Contents::default(), 2).create_update(0, Scope::Full);
         let error = apply_update(Some(&held), Scope::Full, fork).unwrap_err();
         assert_eq!(error, DirectoryError::DroppedRevocation, "edit {index}");

@@ -10,7 +10,7 @@ fn save_state(path: &Path, name: &str, role: Role) -> (StateDirectory, Identity,
     let (state_directory, mut authority) = (StateDirectory::new(path), create_authority());
     authority.rotate_key(create_key(2));
     let identity = create_identity(&authority, name, role);
-    let update = create_update(&sign_contents(&authority, create_contents(), 7), 0, role.into());
+    let update = sign_contents(&authority, create_contents(), 7).create_update(0, role.into());
     let directory = apply_update(None, role.into(), update).unwrap();
     state_directory.save_identity(&identity).unwrap();
     state_directory.save_directory(&directory).unwrap();
@@ -62,9 +62,6 @@ fn a_directory_of_format_1_is_saved_forwarded_and_updated() {
     let saved = state_directory.load_directory(&identity).unwrap().unwrap();
     assert_eq!((saved.contents(), saved.admit(&identity.signed_credential, NOW)), (original.contents(), Ok(())));
 
-    let signed_again = create_authority().sign_changes(Some(&saved), saved.contents(), 8, NOW, DIRECTORY_EXPIRY);
-    assert!(signed_again.create_client_view(&[OPS]).unwrap().authorize(&[OPS], "ssh").is_ok());
-
     let (mut authority, mut contents) = (create_authority(), saved.contents().clone());
     authority.rotate_key(create_key(2));
     contents.services.remove(&parse_name("ssh"));
@@ -73,7 +70,7 @@ fn a_directory_of_format_1_is_saved_forwarded_and_updated() {
         let bytes = encode(&saved.create_update(6, scope));
         assert_eq!(bytes.windows(7).any(|window| window == b"revoked"), scope == Scope::Full);
         let forwarded = apply_update(None, scope, decode(&bytes).unwrap()).unwrap();
-        let updated = apply_update(Some(&forwarded), scope, create_update(&next, 7, scope)).unwrap();
+        let updated = apply_update(Some(&forwarded), scope, next.create_update(7, scope)).unwrap();
         assert_eq!((forwarded.is_format_1(), updated.is_format_1()), (true, false));
         assert_eq!(updated.authorize(&[OPS], "ssh"), Err(AccessError::UnknownService));
         for index in 0..bytes.len() {
@@ -162,8 +159,8 @@ fn small_change_to_a_large_directory_is_saved_as_a_delta() {
         let service = contents.services.get("ssh").unwrap().clone();
         (0..4000).for_each(|index| contents.services.insert(parse_name(&format!("service-{index}")), service.clone()));
         let mut signed = sign_contents(&authority, contents.clone(), 1);
-        let select_scope = |it: &Directory| apply_update(None, role.into(), create_update(it, 0, role.into())).unwrap();
-        let (first, mut writer) = (signed.clone(), DirectoryWriter::new(state_directory.clone(), role));
+        let select_scope = |it: &Directory| apply_update(None, role.into(), it.create_update(0, role.into())).unwrap();
+        let (first, mut writer) = (select_scope(&signed), DirectoryWriter::new(state_directory.clone(), role));
         let mut save_and_check = |signed: &Directory, has_delta: bool| {
             let expected = select_scope(signed);
             writer.save_directory(&expected).unwrap();
@@ -190,7 +187,7 @@ fn small_change_to_a_large_directory_is_saved_as_a_delta() {
         state_directory.load_directory(&identity).unwrap_err();
 
         // Another writer replaces the base, and then another branch replaces the directory.
-        state_directory.save_directory(&select_scope(&first)).unwrap();
+        state_directory.save_directory(&first).unwrap();
         save_and_check(&remove_services(500..501), false);
         let mut fork = first.contents().clone();
         fork.services.remove(&parse_name("ssh"));

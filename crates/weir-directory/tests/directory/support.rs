@@ -69,14 +69,3 @@ pub fn sign_contents(authority: &Authority, contents: Contents, version: u64) ->
 pub fn apply_update(current: Option<&Directory>, scope: Scope, update: Update) -> Result<Directory, DirectoryError> {
     Directory::apply_update(current, create_authority().chain(), scope, update)
 }
-
-/// With [`Scope::Public`] it is for a client that is in both groups, and has their services at `base_version`.
-pub fn create_update(directory: &Directory, base_version: u64, scope: Scope) -> Update {
-    if scope == Scope::Full {
-        return directory.create_update(base_version, scope);
-    }
-    let client = create_identity(&create_authority(), "client", Role::Client);
-    let credential = Credential { groups: vec![FIELD, OPS], ..client.credential().clone() };
-    let selection = directory.select_services(&credential, base_version, &credential.groups);
-    directory.create_client_update(base_version, selection.as_ref())
-}

@@ -71,12 +71,13 @@ static LARGE_DIRECTORY: LazyLock<Directory> = LazyLock::new(|| {
 
 fn assert_delta_applies(held: &Directory, newest: &Directory) {
     for scope in [Scope::Full, Scope::Public] {
-        let held = apply_update(None, scope, create_update(held, 0, scope)).unwrap();
-        let delta = decode(&encode(&create_update(newest, held.version(), scope))).unwrap();
-        let view = newest.create_client_view(&[FIELD, OPS]).unwrap();
-        assert_eq!(view.contents().identities, Table::default());
-        let expected = if scope == Scope::Public { &view } else { newest };
-        assert_eq!(apply_update(Some(&held), scope, delta).unwrap().contents(), expected.contents());
+        let held = apply_update(None, scope, held.create_update(0, scope)).unwrap();
+        let delta = decode(&encode(&newest.create_update(held.version(), scope))).unwrap();
+        let mut expected = newest.contents().clone();
+        if scope == Scope::Public {
+            expected.identities = Table::default();
+        }
+        assert_eq!(apply_update(Some(&held), scope, delta).unwrap().contents(), &expected);
     }
 }
 

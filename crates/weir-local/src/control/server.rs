@@ -34,7 +34,7 @@ use super::{
 };
 use crate::{
     ListenAddresses,
-    diagnosis::{Observation, diagnose_client, explain_lookup_error, explain_refusal, explain_stream_refusal},
+    diagnosis::{Observation, diagnose_client, explain_lookup_error, explain_refusal},
     forwards::Forwards,
     gateway::{Gateway, Tunnel},
     http::{
@@ -97,7 +97,7 @@ impl ControlServer {
         if socket.write_all(CONNECT_REPLY).await.is_err() {
             return;
         }
-        let (service, destination) = (target.service.clone(), target.destination.clone());
+        let service = target.service.clone();
         let tunnel = Tunnel { target, socket, initial_data: unread_data, success_reply: Vec::new() };
         let report = match self.gateway.attach_socket(tunnel).await.map_err(|error| (error.reason, error.report)) {
             Ok(mut attached) => {
@@ -115,7 +115,7 @@ impl ControlServer {
             Err((reason, report @ Some(_))) => {
                 Diagnosis::from_stream_end(&service, Err(StreamError { reason, report }))
             }
-            Err((reason, None)) => explain_stream_refusal(&self.gateway.client, &service, &destination, reason).await,
+            Err((reason, None)) => explain_refusal(&self.gateway.client, &service, reason).await,
         };
         // The caller may have exited.
         channel.into_iter().for_each(|it| drop(it.sender.send(ReportLine::End(report.clone()))));

@@ -10,7 +10,7 @@ use tokio::{
     io::AsyncWriteExt,
     time::{Instant, sleep, timeout},
 };
-use weir_directory::{AdmissionError, DOMAIN_SUFFIX, Destination, GroupId, Name, Protocol};
+use weir_directory::{AdmissionError, DOMAIN_SUFFIX, Destination, Directory, GroupId, Name, Protocol};
 use weir_endpoint::{Client, ClientStatus, LookupError, Measurement, Reason, ReportKind, StreamError};
 use weir_transport::DialError;
 
@@ -79,17 +79,6 @@ fn explain_outage(client: &Client, status: &ClientStatus) -> Diagnosis {
     }
 }
 
-/// Like [`explain_refusal`], for a stream to `destination`. That may have turned out to lead to another service.
-pub async fn explain_stream_refusal(
-    client: &Client,
-    service: &Name,
-    destination: &Destination,
-    reason: Reason,
-) -> Diagnosis {
-    let denied_service = client.get_directory().resolve_destination(destination).filter(|_| reason == Reason::Denied);
-    explain_refusal(client, denied_service.as_ref().unwrap_or(service), reason).await
-}
-
 /// Like [`Diagnosis::from_reason`], but says why the network is unavailable.
 pub async fn explain_refusal(client: &Client, service: &Name, reason: Reason) -> Diagnosis {
     if let Reason::NetworkUnavailable | Reason::Timeout = reason {
@@ -106,10 +95,7 @@ pub async fn explain_refusal(client: &Client, service: &Name, reason: Reason) ->
 }
 
 async fn explain_denial(client: &Client, service: &Name) -> Diagnosis {
-    let (mut directory, identity) = (client.get_directory(), client.get_status().await.credential.name);
-    if directory.contents().services.get(service.as_str()).is_none() {
-        directory = client.fetch_service(Destination::from_service_name(service)).await.unwrap_or(directory);
-    }
+    let (directory, identity) = (client.get_directory(), client.get_status().await.credential.name);
     let contents = directory.contents();
     let get_names = |ids: &[GroupId]| -> Vec<_> {
         contents.groups.iter().filter(|(_, id)| ids.contains(id)).map(|(name, _)| name.as_str()).collect()
@@ -132,6 +118,12 @@ pub async fn explain_lookup_error(client: &Client, destination: &Destination, er
     }
 }
 
+fn is_known_destination(directory: &Directory, destination: &Destination) -> bool {
+    directory
+        .resolve_destination(destination)
+        .is_some_and(|it| directory.contents().services.get(it.as_str()).is_some())
+}
+
 /// Checks the connection, its path, the forwards unless `target` is given, the services and the clock, and reports the first
 /// problem. If there is none, it measures what limits the traffic.
 pub async fn diagnose_client(
@@ -152,16 +144,10 @@ pub async fn diagnose_client(
     let ClientStatus { snapshot, credential, .. } = observation.status;
     let skew = snapshot.relay_time.map_or(0, |time| weir_enrollment::get_unix_seconds().wrapping_sub(time) as i64);
     let allowed: BTreeSet<_> = snapshot.services.into_iter().map(|(name, _)| name).collect();
-    let mut directory = client.get_directory();
-    // An unknown destination may be that of a service which this client may not use.
-    for destination in target.as_ref().map_or(forwards, |(_, destination)| std::slice::from_ref(destination)) {
-        if directory.find_service(destination).is_none() {
-            directory = client.fetch_service(destination.clone()).await.unwrap_or(directory);
-        }
-    }
+    let directory = client.get_directory();
     let (service, destination) = target.unzip();
     let site = service.as_ref().and_then(|it| Some(directory.contents().services.get(it.as_str())?.site.clone()));
-    let services = match (service, forwards.iter().find(|forward| directory.find_service(forward).is_none())) {
+    let services = match (service, forwards.iter().find(|forward| !is_known_destination(&directory, forward))) {
         // No stream can probe a UDP port.
         (Some(service), _) if destination.as_ref().is_some_and(|it| it.protocol != Protocol::Tcp) => {
             match client.ping(&service).await {

@@ -77,9 +77,7 @@ impl Routes {
     fn new(directory: &Directory, allowed: &BTreeSet<Name>) -> Self {
         let names = allowed.iter().filter(|name| is_bare_name_routed(name)).map(|name| (name.to_string(), 1));
         let mut routes = Self { hosts: names.collect(), ..Self::default() };
-        for (name, service) in
-            directory.contents().services.iter().filter(|(name, _)| directory.is_service_subscribed(name))
-        {
+        for (name, service) in directory.contents().services.iter() {
             for entry in &service.hosts {
                 let ranges = service.list_entry_ports(entry).into_iter().filter(|it| it.protocol == Protocol::Tcp);
                 let ports = ranges.flat_map(|range| [range.first, range.last]);

@@ -18,7 +18,7 @@ use super::{
 };
 use crate::{
     browser::{Provenance, ProxiedNames},
-    diagnosis::{explain_lookup_error, explain_stream_refusal},
+    diagnosis::{explain_lookup_error, explain_refusal},
     gateway::{Gateway, HANDSHAKE_TIMEOUT, Tunnel},
     socket::close_with_reply,
     target::Target,
@@ -50,10 +50,10 @@ pub async fn serve_connection(gateway: Gateway, socket: TcpStream, is_user_allow
     let Some((socket, unread_data)) = Arc::into_inner(connection.peer).and_then(Peer::into_parts) else { return };
     match ending {
         Ending::Connect(target) => {
-            let (service, destination) = (target.service.clone(), target.destination.clone());
+            let service = target.service.clone();
             let tunnel = Tunnel { target, socket, initial_data: unread_data, success_reply: CONNECT_REPLY.into() };
             let encode = async |reason| {
-                let diagnosis = explain_stream_refusal(&gateway.client, &service, &destination, reason).await;
+                let diagnosis = explain_refusal(&gateway.client, &service, reason).await;
                 create_refusal_page(reason, &diagnosis).encode(ResponseOptions::default())
             };
             gateway.open_tunnel(tunnel, encode).await;
@@ -195,9 +195,7 @@ impl ProxyConnection<'_> {
             }
             Err(UpstreamError::PreviousRequestCut) => return ControlFlow::Break(Ending::Reset),
             Err(UpstreamError::Refused(reason)) => {
-                let Target { service, destination, .. } = target;
-                let diagnosis = explain_stream_refusal(&self.gateway.client, service, destination, reason).await;
-                Some(create_refusal_page(reason, &diagnosis))
+                Some(create_refusal_page(reason, &explain_refusal(&self.gateway.client, &target.service, reason).await))
             }
             // Not a reset, after which a browser would send the request again.
             Err(UpstreamError::Cut(reason)) => report_failure(&reason),

@@ -86,7 +86,7 @@ impl Client {
 
     /// Adopts a directory that reached this client another way, if it is newer.
     pub fn set_directory(&mut self, directory: Arc<Directory>) {
-        if directory.is_newer_than(&self.network.directory) {
+        if directory.version() > self.network.directory.version() {
             self.network.directory = directory;
             self.network.request_tick();
         }
@@ -98,14 +98,8 @@ impl Client {
     }
 
     /// Returns `Ok` once the directory is at least as recent as `started_at`, and `None` while the lookup continues.
-    /// If `destination` leads to no service of this client's groups, the directory then has any other that it leads to.
-    pub fn check_lookup(
-        &mut self,
-        now: Instant,
-        started_at: Instant,
-        destination: Option<&weir_directory::Destination>,
-    ) -> Option<Result<(), Reason>> {
-        self.network.check_lookup(now, started_at, destination)
+    pub fn check_lookup(&self, now: Instant, started_at: Instant) -> Option<Result<(), Reason>> {
+        self.network.check_lookup(now, started_at)
     }
 
     /// The driver measures these when it starts and when the client has been offline.

@@ -4,7 +4,7 @@ mod open_backoff;
 
 use std::time::Duration;
 
-use weir_directory::{Destination, Directory, Name, Protocol, ServiceKey};
+use weir_directory::{Destination, Directory, Name, Protocol};
 
 pub(super) use self::open_backoff::OpenBackoff;
 use super::{
@@ -183,22 +183,6 @@ impl Client {
         if self.has_untried_replica(key) { self.route_stream(now, key) } else { self.finish_round(now, key) }
     }
 
-    /// Returns whether the directory has every service that the stream's name can mean, and otherwise asks for them. A
-    /// connector refuses a name that a service of other groups has taken from a wildcard.
-    fn request_services(&mut self, now: Instant, key: StreamKey) -> bool {
-        let stream = &self.engine.streams[key];
-        let (target, request) = (self.resolve_target(key), &self.requests[key]);
-        let is_refused = target == request.target && request.pending_refusal == Some(Reason::UnknownService);
-        if target.is_some() && !(is_refused && stream.destination.as_ref().is_some_and(|it| it.may_move())) {
-            return true;
-        }
-        let keys = match &stream.destination {
-            Some(destination) => ServiceKey::list_for_destination(destination),
-            None => vec![ServiceKey::from_name(stream.service.as_str())],
-        };
-        self.network.request_keys(now, request.lookup_at, keys)
-    }
-
     fn defer_stream(&mut self, key: StreamKey, lookup_at: Instant) {
         self.requests[key].lookup_at = lookup_at;
         self.unresolved_streams.push(key);
@@ -256,7 +240,6 @@ impl Client {
             if !self.engine.streams.contains_key(key) {
                 continue;
             }
-            let has_services = self.request_services(now, key);
             let (target, request) = (self.resolve_target(key), &self.requests[key]);
             // Only a final refusal waits for a large update, since each connector checks the name itself.
             let may_retry = self.network.is_directory_outdated()
@@ -265,8 +248,7 @@ impl Client {
                 && self.has_untried_replica(key);
             if target.is_some() && (target != request.target || may_retry) {
                 self.route_stream(now, key);
-            } else if !has_services
-                || !(self.network.is_directory_current(request.lookup_at) || self.is_update_irrelevant(key))
+            } else if !(self.network.is_directory_current(request.lookup_at) || self.is_update_irrelevant(key))
                 || (target.is_none() && !self.network.is_directory_confirmed(now, request.lookup_at))
             {
                 if let Some(site) = request.get_refusing_site().filter(|_| self.network.is_directory_outdated())
@@ -478,7 +460,7 @@ impl Client {
     /// Stops using the nodes and the resolved names that a new directory no longer has.
     pub(super) fn apply_directory(&mut self, now: Instant) {
         let previous = self.applied_directory.replace(self.network.directory.clone());
-        if previous.as_ref().is_some_and(|it| !self.network.directory.is_newer_than(it)) {
+        if previous.as_ref().is_some_and(|it| it.version() == self.network.directory.version()) {
             return;
         }
         self.network.statuses.remove_unlisted(&self.network.directory);

@@ -69,7 +69,9 @@ pub(crate) use self::{
 };
 use crate::{
     Instant,
-    wire::{AccountId, CELL_SIZE, CircuitId, CpuLoad, Frame, Lane, MAX_RECORD_SIZE, Notice, Purpose, Teardown},
+    wire::{
+        AccountId, CELL_SIZE, Capabilities, CircuitId, CpuLoad, Frame, Lane, MAX_RECORD_SIZE, Notice, Purpose, Teardown,
+    },
 };
 
 /// How many cells a circuit whose paced lanes have been quiet sends ahead of backlogged ones. It covers a 100 KB reply.
@@ -216,6 +218,7 @@ enum CircuitControl {
 #[derive(Debug, Default)]
 struct PendingControl {
     welcome: Option<Frame<'static>>,
+    has_sent_capabilities: bool,
     ping: bool,
     /// The latest ping's `sent_at`, and when it arrived.
     pong: Option<(u64, Instant)>,
@@ -267,6 +270,7 @@ pub struct Link<T> {
     overdue_shares: BTreeSet<ShareKey>,
     /// Of this node, when the link last wrote a record.
     cpu_load: CpuLoad,
+    peer_capabilities: Capabilities,
     /// A `Credit` in the current record has let a lane send again.
     has_unblocked_lane: bool,
     deferral: Deferral,
@@ -333,6 +337,7 @@ impl<T: Copy> Link<T> {
             active_circuits: Vec::new(),
             overdue_shares: BTreeSet::new(),
             cpu_load: CpuLoad::Normal,
+            peer_capabilities: Capabilities::default(),
             has_unblocked_lane: false,
             deferral: Deferral::default(),
             bulk_limit: BulkLimit::None,

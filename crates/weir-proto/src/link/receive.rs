@@ -233,6 +233,7 @@ impl<T: Copy> Link<T> {
             Frame::LinkCredit { limit, initial_window, account_window, interactive_reserve } => {
                 self.sender.apply_credit(LinkReport { limit, initial_window, account_window, interactive_reserve });
             }
+            Frame::Capabilities(capabilities) => self.peer_capabilities = capabilities,
             Frame::Reclaim { keep } => {
                 self.sender.return_credit(keep);
                 self.control.returned = true;

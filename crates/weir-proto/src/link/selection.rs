@@ -201,7 +201,8 @@ impl<T: Copy> Link<T> {
         // Parked circuits rejoin one per selection, and must not wait longer because this one sends a long run.
         let turn_count = usize::from(scheduler.count_turn_cells());
         let fair_count = if self.parked[class as usize].is_empty() { usize::MAX } else { CONTENDED_RUN_LENGTH };
-        let header = RunHeader { load: header.load.max(source.get_upstream_load(circuit.owner)), ..header };
+        let load = header.load.max(source.get_upstream_load(circuit.owner));
+        let header = RunHeader { load: load.limit_to(self.peer_capabilities), ..header };
         let space = writer.get_cell_space(header);
         let run_limit = space.len().min(max_count).min(turn_count).min(fair_count).min(permit_count as usize);
         let mut run_length = 0;

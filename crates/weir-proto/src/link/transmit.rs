@@ -12,7 +12,7 @@ use crate::{
     Instant,
     link::CellSource,
     time::to_u32,
-    wire::{CELL_SIZE, Frame, RUN_HEADER_SIZE, RecordWriter},
+    wire::{CELL_SIZE, Capabilities, Frame, RUN_HEADER_SIZE, RecordWriter},
 };
 
 /// Room for any frame that has no variable-length field.
@@ -88,6 +88,8 @@ impl<T: Copy> Link<T> {
         control.link_credit |= is_new;
         let frames = [
             control.welcome.take(),
+            (!std::mem::replace(&mut control.has_sent_capabilities, true))
+                .then_some(Frame::Capabilities(Capabilities::LINK)),
             self.bulk.take_allocation(),
             control.pong.and_then(|_| self.bulk.receiver.take_confirmation()),
             control
@@ -248,6 +250,7 @@ impl<T: Copy> Link<T> {
         }
         // Prepaid cells follow on the interactive connection, and count as part of this record.
         let byte_count = (writer.len() - start).max(cell_count * CELL_SIZE);
-        self.bulk.record_sent(now, header, byte_count, writer.get_bytes(runs_start));
+        let (runs, may_repeat) = (writer.get_bytes(runs_start), self.peer_capabilities.has_repeated_records);
+        self.bulk.record_sent(now, header, byte_count, runs, may_repeat);
     }
 }

@@ -17,7 +17,7 @@ use crate::{
     Instant, TokenBucket,
     gossip::{get_uptime, is_relay_isolated},
     link::{LinkId, MIN_UPDATE_WINDOW, OutgoingGossip},
-    wire::{Gossip, PATH_RELAY_COUNT, ServiceGossip},
+    wire::{Gossip, PATH_RELAY_COUNT},
 };
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -77,7 +77,6 @@ pub(super) struct GossipState {
     /// A client's unanswered query.
     query_sites: Option<Vec<Name>>,
     update_window: u32,
-    service_query: Option<Box<ServiceGossip>>,
     /// The sites of that query to which the client has subscribed.
     subscribed_sites: Vec<Name>,
     /// The link is in `Relay::unanswered_links`.
@@ -109,7 +108,6 @@ impl Relay {
         if role == Role::Client {
             state.gossip.peer_version = Some(gossip.directory_version);
             state.gossip.update_window = gossip.update_window;
-            state.gossip.service_query = gossip.services.filter(|it| matches!(**it, ServiceGossip::Query { .. }));
             self.refresh_directory(now);
             let sites = if gossip.is_subscribed { self.subscribe_client(id, &gossip.query_sites) } else { Vec::new() };
             let Some(LinkState { gossip: state, .. }) = self.link_states.get_mut(id) else { return };
@@ -230,24 +228,11 @@ impl Relay {
             (state.is_subscribed, Scope::from(peer.role), state.status_cursor);
         let mut gossip = Gossip { directory_version, is_synchronized, is_draining, is_subscribed, ..Gossip::default() };
         let mut update = None;
-        let (held_groups, keys) = match state.service_query.as_deref() {
-            Some(ServiceGossip::Query { held_groups, keys }) => (Some(held_groups), &keys[..]),
-            _ => (None, &[][..]),
-        };
         if let (Some(directory), Some(peer_version)) = (&self.directory, state.peer_version)
-            && peer_version <= directory_version
+            && peer_version < directory_version
             && !link.is_sending_update()
         {
-            // A client that names no groups has every service.
-            let client = peer.signed_credential.as_ref().filter(|_| peer.role == Role::Client);
-            let client = client.filter(|_| peer_version < directory_version || held_groups.is_some());
-            let selection = client.and_then(|signed| {
-                let held_groups = held_groups.unwrap_or(&signed.credential.groups);
-                directory.select_services(&signed.credential, peer_version, held_groups)
-            });
-            if peer_version < directory_version || selection.is_some() {
-                update = self.shared.get_update(directory, peer_version, scope, selection);
-            }
+            update = self.shared.get_update(directory, peer_version, scope);
         }
         let is_separate = peer.role == Role::Client;
         let separate_update = update.take_if(|it| is_separate && it.bytes.len() > MIN_UPDATE_WINDOW as usize);
@@ -264,8 +249,6 @@ impl Relay {
                 get_uptime(now),
                 &mut self.rng,
             );
-            gossip.services =
-                (!keys.is_empty()).then(|| Box::new(ServiceGossip::Lookup(directory.create_lookup(keys))));
             gossip.groups = directory.get_policy_groups(&signed.credential).into_owned();
             (gossip.unix_time, gossip.query_sites) = (self.shared.unix_time(), state.subscribed_sites.clone());
             has_news = true;
@@ -303,7 +286,7 @@ impl Relay {
             self.links.send_update(id, OutgoingGossip::new(&Gossip::default(), Some(update)), window);
         }
         (state.peer_version, state.status_cursor) = (peer_version, status_cursor);
-        (state.query_sites, state.service_query, state.announced) = (None, None, Some((announcement, is_subscribed)));
+        (state.query_sites, state.announced) = (None, Some((announcement, is_subscribed)));
     }
 
     /// Keeps links to the relays that this one subscribes to, and to one relay of each region for its RTT.

@@ -11,8 +11,8 @@ use std::{
 
 use parking_lot::{Mutex, RwLock};
 use weir_directory::{
-    AdmissionError, Directory, DirectoryError, Identity, Name, Role, Scope, Selection, SignedCredential, SignedHead,
-    UnixSeconds, Update, VerifyingKey,
+    AdmissionError, Directory, DirectoryError, Identity, Name, Role, Scope, SignedCredential, SignedHead, UnixSeconds,
+    Update, VerifyingKey,
     health::{HealthView, Impairment},
 };
 
@@ -173,9 +173,8 @@ impl RelayShared {
         directory: &Directory,
         base_version: u64,
         scope: Scope,
-        selection: Option<Selection>,
     ) -> Option<Arc<EncodedUpdate>> {
-        self.update_caches[scope as usize].lock().get_update(directory, base_version, scope, selection, self.budget())
+        self.update_caches[scope as usize].lock().get_update(directory, base_version, scope, self.budget())
     }
 
     /// Calls `observer` with each directory that the relay adopts and may save. It must not block.

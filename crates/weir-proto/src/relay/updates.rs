@@ -1,11 +1,11 @@
-//! The encoded directory updates that a relay's links are sending. Peers with the same version and groups share one.
+//! The encoded directory updates that a relay's links are sending. Peers at the same version share one.
 
 use std::{
     collections::BTreeMap,
     sync::{Arc, Weak},
 };
 
-use weir_directory::{Directory, Scope, Selection};
+use weir_directory::{Directory, Scope};
 
 use crate::{
     budget::Budget,
@@ -19,8 +19,8 @@ const MAX_UNRESERVED_COUNT: usize = 2;
 /// The updates of one scope.
 #[derive(Default)]
 pub(super) struct UpdateCache {
-    /// By version, a client's services, and base version.
-    updates: BTreeMap<(u64, Option<Selection>, u64), Weak<EncodedUpdate>>,
+    /// By version and base version.
+    updates: BTreeMap<(u64, u64), Weak<EncodedUpdate>>,
     /// Kept until the next sweep. After a change nearly every peer needs the same one, and each takes a full scan.
     latest: Option<Arc<EncodedUpdate>>,
     /// Until the next sweep, no update from this base version or an earlier one has memory.
@@ -44,18 +44,13 @@ impl UpdateCache {
         directory: &Directory,
         base_version: u64,
         scope: Scope,
-        selection: Option<Selection>,
         budget: &Budget,
     ) -> Option<Arc<EncodedUpdate>> {
-        let key = (directory.version(), selection.clone(), base_version);
+        let key = (directory.version(), base_version);
         if self.updates.get(&key).is_none_or(|it| it.strong_count() == 0)
             && Some(base_version) > self.refused_base_version
         {
-            let update = match scope {
-                Scope::Public => directory.create_client_update(base_version, selection.as_ref()),
-                Scope::Full => directory.create_update(base_version, scope),
-            };
-            let bytes = weir_directory::encode(&update).into_boxed_slice();
+            let bytes = weir_directory::encode(&directory.create_update(base_version, scope)).into_boxed_slice();
             let mut reservation = budget.create_reservation();
             // Peers choose their base versions, and must not fill the budget with a copy for each.
             let max_size = budget.limit() / if bytes.len() > MIN_UPDATE_WINDOW as usize { 16 } else { 8 };
@@ -64,13 +59,13 @@ impl UpdateCache {
                 || self.list_reserved_sizes().filter(|&size| size == 0).count() < MAX_UNRESERVED_COUNT
             {
                 let update = self.latest.insert(Arc::new(EncodedUpdate { bytes, reservation }));
-                self.updates.insert(key.clone(), Arc::downgrade(update));
+                self.updates.insert(key, Arc::downgrade(update));
             } else {
                 self.refused_base_version = Some(base_version);
             }
         }
         // An update from an earlier version is only longer.
-        self.updates.range((key.0, selection, 0)..=key).rev().find_map(|(_, update)| update.upgrade())
+        self.updates.range((key.0, 0)..=key).rev().find_map(|(_, update)| update.upgrade())
     }
 
     pub fn list_reserved_sizes(&self) -> impl Iterator<Item = usize> {

@@ -1,4 +1,4 @@
-//! The optional features of a session, on which its ends agree in the handshake.
+//! The optional features of a session, on which its ends agree in the handshake, or of a link.
 
 use serde::{Deserialize, Serialize};
 
@@ -8,27 +8,47 @@ use serde::{Deserialize, Serialize};
 pub struct Capabilities {
     /// The sender delivers [`super::Message::Datagram`].
     pub has_datagrams: bool,
+    /// The sender accepts runs that are marked [`super::CpuLoad::Congested`].
+    pub has_congested_mark: bool,
+    /// The sender discards a paced record that it already has.
+    pub has_repeated_records: bool,
 }
 
 const DATAGRAMS: u16 = 0;
+const CONGESTED_MARK: u16 = 1;
+const REPEATED_RECORDS: u16 = 2;
 
 impl Capabilities {
     /// What this release's endpoints implement.
-    pub const SUPPORTED: Self = Self { has_datagrams: false };
+    pub const SUPPORTED: Self = Self { has_datagrams: false, has_congested_mark: false, has_repeated_records: false };
+    /// What this release's links accept.
+    pub const LINK: Self = Self { has_datagrams: false, has_congested_mark: true, has_repeated_records: true };
 
     pub fn intersect(self, other: Self) -> Self {
-        Self { has_datagrams: self.has_datagrams && other.has_datagrams }
+        let mut numbers = Vec::from(self);
+        numbers.retain(|number| Vec::from(other).contains(number));
+        numbers.into()
     }
 }
 
 impl From<Vec<u16>> for Capabilities {
     fn from(numbers: Vec<u16>) -> Self {
-        Self { has_datagrams: numbers.contains(&DATAGRAMS) }
+        Self {
+            has_datagrams: numbers.contains(&DATAGRAMS),
+            has_congested_mark: numbers.contains(&CONGESTED_MARK),
+            has_repeated_records: numbers.contains(&REPEATED_RECORDS),
+        }
     }
 }
 
 impl From<Capabilities> for Vec<u16> {
     fn from(capabilities: Capabilities) -> Self {
-        Self::from_iter(capabilities.has_datagrams.then_some(DATAGRAMS))
+        let Capabilities { has_datagrams, has_congested_mark, has_repeated_records } = capabilities;
+        let features = [
+            (DATAGRAMS, has_datagrams),
+            (CONGESTED_MARK, has_congested_mark),
+            (REPEATED_RECORDS, has_repeated_records),
+        ];
+        features.into_iter().filter_map(|(number, is_listed)| is_listed.then_some(number)).collect()
     }
 }

@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use weir_directory::{GroupId, Name, ServiceKey, ServiceLookup, SignedCredential, SignedHead, SignedStatus, Update};
+use weir_directory::{GroupId, Name, SignedCredential, SignedHead, SignedStatus, Update};
 
 use super::{
-    Allocation, CELL_SIZE, CircuitId, CloseReason, CpuUse, Delays, Demand, Lane, Payload, RUN_HEADER_SIZE,
-    RecordHeader, RunHeader, Teardown, Violation, decode_prefix, run::RUN_BIT,
+    Allocation, CELL_SIZE, Capabilities, CircuitId, CloseReason, CpuUse, Delays, Demand, Lane, Payload,
+    RUN_HEADER_SIZE, RecordHeader, RunHeader, Teardown, Violation, decode_prefix, run::RUN_BIT,
 };
 
 /// The largest TLS plaintext.
@@ -183,6 +183,8 @@ pub enum Frame<'a> {
         account: AccountId,
         percent: u16,
     },
+    /// What the sender accepts on this link.
+    Capabilities(Capabilities),
     /// A frame or notice of a later release. It is never sent, and new variants go above it.
     #[serde(other)]
     Unknown,
@@ -239,19 +241,6 @@ pub struct Gossip {
     pub is_notification: bool,
     /// From a connector: it has replaced the process that has its earlier links.
     pub has_taken_over: bool,
-    /// Between a relay and a client that has only some services. It is last, and takes no byte if it is `None`.
-    #[serde(skip_serializing_if = "Option::is_none", skip_deserializing)]
-    pub services: Option<Box<ServiceGossip>>,
-}
-
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub enum ServiceGossip {
-    /// From a client: the groups whose services it has, and the keys of other services that it needs.
-    Query {
-        held_groups: Vec<GroupId>,
-        keys: Vec<ServiceKey>,
-    },
-    Lookup(ServiceLookup),
 }
 
 /// The sender has seen the number of working relays fall below that of a path.
@@ -274,13 +263,11 @@ pub struct CatchUpEvidence {
 }
 
 impl Gossip {
-    /// The limit of a client's gossip. The longest sites and the most groups leave room for four keys.
+    /// The limit of a client's gossip.
     pub(crate) const MAX_QUERY_SIZE: usize = 1 << 10;
 
     pub(crate) fn decode(bytes: &[u8]) -> Option<Box<Self>> {
-        let (mut gossip, suffix) = postcard::take_from_bytes::<Box<Self>>(bytes).ok()?;
-        gossip.services = decode_prefix(suffix).flatten();
-        Some(gossip)
+        decode_prefix(bytes)
     }
 
     /// Returns the offset of the byte that says whether the encoded gossip has an update.

@@ -23,7 +23,7 @@ pub use chunk::{
 };
 pub use frame::{
     AccountId, CatchUpEvidence, Frame, Gossip, Hello, Item, MAX_RECORD_SIZE, MIN_RECORD_CAPACITY, Notice, Purpose,
-    RecordWriter, RelayShortage, ServiceGossip, read_item,
+    RecordWriter, RelayShortage, read_item,
 };
 pub use lease::Lease;
 pub use message::{

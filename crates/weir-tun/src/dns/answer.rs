@@ -59,11 +59,7 @@ async fn answer_query(session: &DeviceContext, query: &Query<'_>) -> Option<Vec<
     };
     // An idle client's directory may be old.
     if !is_listed() {
-        // A name outside `DOMAIN_SUFFIX` may be public, so no relay gets its hash.
-        let _ = match service.and(Destination::new(name, None).ok()) {
-            Some(destination) => timeout(FETCH_TIMEOUT, client.fetch_service(destination)).await,
-            None => timeout(FETCH_TIMEOUT, client.fetch_directory()).await,
-        };
+        let _ = timeout(FETCH_TIMEOUT, client.fetch_directory()).await;
     }
     if !is_listed() {
         return service.map(|_| query.reply_without_records(RCODE::NameError));

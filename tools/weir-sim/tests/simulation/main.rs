@@ -3,6 +3,7 @@
 mod admission;
 mod bandwidth_limit;
 mod bulk_window;
+mod compatibility;
 mod credit;
 mod delivery;
 mod diagnosis;

@@ -1,8 +1,8 @@
-//! Brings the directory up to date, and looks up the services that it lacks, before a refusal becomes final.
+//! Brings the directory up to date before a refusal becomes final.
 
 use std::{collections::BTreeMap, time::Duration};
 
-use weir_directory::{Credential, Destination, Directory, GroupId, Name, ServiceKey, StatusBody};
+use weir_directory::{Credential, Name, StatusBody};
 
 use super::{MAX_DIAL_TIME, Network};
 use crate::{
@@ -34,26 +34,16 @@ pub(in crate::client) struct Lookups {
     answers: Vec<(Instant, Name)>,
     /// While it runs, a client without sessions keeps a second entry relay.
     pub second_link_demand: Timer,
-    /// The links whose last answer has left out an update, with their relay's version and this client's groups in it.
-    newer_versions: BTreeMap<LinkId, (u64, Vec<GroupId>)>,
-    /// The keys that queries ask for, each with the time of its latest request.
-    requested_keys: BTreeMap<ServiceKey, Instant>,
-    /// When an answer last proved no key. The next tick repeats the query, so that a relay which lags causes no loop.
-    pub unproven_at: Instant,
-    /// A key has been requested since the last query.
-    pub has_new_keys: bool,
+    /// The links whose last answer has left out an update, with their relay's version.
+    newer_versions: BTreeMap<LinkId, u64>,
     /// By site: when the last answer arrived, if it named only connectors that this client knows there.
     confirmed_sites: BTreeMap<Name, Instant>,
 }
 
 impl Lookups {
-    pub fn record_version(&mut self, link: LinkId, newer_version: Option<(u64, Vec<GroupId>)>) {
+    pub fn record_version(&mut self, link: LinkId, newer_version: Option<u64>) {
         self.newer_versions.remove(&link);
         self.newer_versions.extend(newer_version.map(|version| (link, version)));
-    }
-
-    pub fn list_missing_keys(&self, directory: &Directory) -> impl Iterator<Item = ServiceKey> {
-        self.requested_keys.keys().copied().filter(|key| !directory.has_key(key))
     }
 
     /// `relay` has answered a query that was sent at `sent_at`. Returns false if it has left out an update.
@@ -74,31 +64,8 @@ impl Network {
         self.request_tick();
     }
 
-    /// Returns whether the directory has every service with one of `keys`. If not, queries ask for them, but only once the
-    /// directory is as recent as `since`, because a relay must not learn the key of a new service that this client may use.
-    pub fn request_keys(&mut self, now: Instant, since: Instant, keys: Vec<ServiceKey>) -> bool {
-        let missing_keys: Vec<_> = keys.into_iter().filter(|key| !self.directory.has_key(key)).collect();
-        if self.is_directory_current(since) && !self.is_directory_outdated() {
-            for key in &missing_keys {
-                if self.lookups.requested_keys.insert(*key, now).is_none() {
-                    self.lookups.has_new_keys = true;
-                    self.request_tick();
-                }
-            }
-        }
-        missing_keys.is_empty()
-    }
-
-    pub fn check_lookup(
-        &mut self,
-        now: Instant,
-        started_at: Instant,
-        destination: Option<&Destination>,
-    ) -> Option<Result<(), Reason>> {
-        let unknown = destination.filter(|destination| self.directory.find_service(destination).is_none());
-        let has_keys =
-            self.request_keys(now, started_at, unknown.map_or_else(Vec::new, ServiceKey::list_for_destination));
-        if self.is_directory_confirmed(now, started_at) && has_keys {
+    pub fn check_lookup(&self, now: Instant, started_at: Instant) -> Option<Result<(), Reason>> {
+        if self.is_directory_confirmed(now, started_at) {
             return Some(Ok(()));
         }
         let (timeout, reason) = self.get_offline_timeout().unwrap_or((OPEN_TIMEOUT, Reason::Timeout));
@@ -118,7 +85,7 @@ impl Network {
 
     /// Whether an entry relay has announced a newer version.
     pub(in crate::client) fn is_directory_outdated(&self) -> bool {
-        self.lookups.newer_versions.values().any(|(version, groups)| self.directory.is_behind(*version, groups))
+        self.lookups.newer_versions.values().any(|&version| version > self.directory.version())
     }
 
     /// An answer has the status of each connector that the relay's directory gives to `sites`. That shows whether a
@@ -152,31 +119,25 @@ impl Network {
         credential: &Credential,
         lookup_at: Option<Instant>,
     ) -> bool {
-        self.lookups.requested_at =
-            self.lookups.requested_at.filter(|&time| self.check_lookup(now, time, None).is_none());
+        self.lookups.requested_at = self.lookups.requested_at.filter(|&time| self.check_lookup(now, time).is_none());
         let since = self.lookups.requested_at.max(lookup_at);
         let interval = Duration::from_secs(credential.expires_at.saturating_sub(credential.issued_at) / 10);
-        self.lookups.newer_versions.retain(|&link, (version, groups)| {
-            self.links.get(link).is_some() && self.directory.is_behind(*version, groups)
-        });
-        self.lookups.requested_keys.retain(|key, time| now - *time < OPEN_TIMEOUT && !self.directory.has_key(key));
-        let has_missing_keys = !self.lookups.requested_keys.is_empty();
-        let needs_keys = has_missing_keys && (self.lookups.has_new_keys || now > self.lookups.unproven_at);
+        self.lookups
+            .newer_versions
+            .retain(|&link, version| self.links.get(link).is_some() && *version > self.directory.version());
         let is_behind = self.is_directory_outdated();
         if is_behind {
             if !self.is_receiving_update(now) {
                 self.entries.request_directories(None);
             }
         } else if let Some(since) = since {
-            let answered = self.lookups.answers.first().filter(|(sent_at, _)| *sent_at >= since && !needs_keys);
+            let answered = self.lookups.answers.first().filter(|(sent_at, _)| *sent_at >= since);
             self.entries.request_directories(answered.map(|(_, relay)| relay));
             self.lookups.second_link_demand.set(now + SECOND_ENTRY_HOLD);
-        } else if needs_keys
-            || now - self.get_answer_time(0) > interval.clamp(MIN_REFRESH_INTERVAL, MAX_REFRESH_INTERVAL)
-        {
+        } else if now - self.get_answer_time(0) > interval.clamp(MIN_REFRESH_INTERVAL, MAX_REFRESH_INTERVAL) {
             self.entries.request_directories(None);
         }
-        since.is_none() && !is_behind && !has_missing_keys
+        since.is_none() && !is_behind
     }
 
     /// Returns how long a request waits while no relay can be heard, and why it then fails. `None` while online.

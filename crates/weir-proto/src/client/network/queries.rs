@@ -2,14 +2,14 @@
 
 use std::{sync::Arc, time::Duration};
 
-use weir_directory::{DirectoryError, Identity, MAX_LOOKUP_KEY_COUNT, Name, ServiceKey, Update, health::HealthView};
+use weir_directory::{Directory, DirectoryError, Identity, Name, Scope, Update, health::HealthView};
 
 use super::{Entries, EntryState, Network, has_connector};
 use crate::{
     Instant,
     gossip::insert_statuses,
     link::{Link, LinkId, MIN_UPDATE_WINDOW},
-    wire::{Gossip, ServiceGossip},
+    wire::Gossip,
 };
 
 const MAX_SITES_PER_QUERY: usize = 8;
@@ -85,19 +85,10 @@ impl Network {
                 let directory_version = self.directory.version();
                 let update_window = if update_link == Some(entry.link) { MIN_UPDATE_WINDOW } else { 0 };
                 let is_subscribed = query_sites.iter().any(&is_interrupted);
-                let mut query =
-                    Gossip { directory_version, query_sites, update_window, is_subscribed, ..Gossip::default() };
-                if let Some(groups) = self.directory.get_held_groups() {
-                    let create_field =
-                        |keys| Some(Box::new(ServiceGossip::Query { held_groups: groups.to_vec(), keys }));
-                    query.services = create_field(Vec::new());
-                    let free_size = Gossip::MAX_QUERY_SIZE.saturating_sub(weir_directory::encode(&query).len());
-                    let key_count = MAX_LOOKUP_KEY_COUNT.min(free_size / size_of::<ServiceKey>());
-                    query.services =
-                        create_field(self.lookups.list_missing_keys(&self.directory).take(key_count).collect());
-                    self.lookups.has_new_keys = false;
-                }
-                self.links.send_gossip(entry.link, &query);
+                self.links.send_gossip(
+                    entry.link,
+                    &Gossip { directory_version, query_sites, update_window, is_subscribed, ..Gossip::default() },
+                );
             }
         }
     }
@@ -119,7 +110,7 @@ impl Network {
 
     /// Returns whether the directory has changed.
     fn apply_update(&mut self, identity: &Identity, update: Update) -> bool {
-        let result = self.directory.apply_relay_update(identity, update);
+        let result = Directory::apply_update(Some(&self.directory), &identity.chain, Scope::Public, update);
         if let Err(error) = &result
             && !matches!(error, DirectoryError::NotNewer { .. })
         {
@@ -158,16 +149,8 @@ impl Network {
         gossip: &mut Gossip,
     ) {
         let has_update = gossip.update.take().map(|update| self.apply_update(identity, update)).is_some();
-        // A lookup fails to verify while the relay has other services than this client.
-        if let Some(ServiceGossip::Lookup(lookup)) = gossip.services.take().map(|it| *it)
-            && let Ok(Some(directory)) = self.directory.apply_lookup(lookup)
-        {
-            self.directory = Arc::new(directory);
-        } else {
-            self.lookups.unproven_at = now;
-        }
-        let is_behind = !has_update && self.directory.is_behind(gossip.directory_version, &gossip.groups);
-        self.lookups.record_version(id, is_behind.then(|| (gossip.directory_version, gossip.groups.clone())));
+        let is_behind = !has_update && gossip.directory_version > self.directory.version();
+        self.lookups.record_version(id, is_behind.then_some(gossip.directory_version));
         if is_behind {
             self.record_replicas(now, self.entries.list_queried_sites(id), gossip);
             self.request_tick();

@@ -196,9 +196,16 @@ impl BulkTransport {
         Some((RecordHeader { sequence, sent_at: now.as_micros() as u32, is_report_requested }, size))
     }
 
-    pub fn record_sent(&mut self, now: Instant, header: RecordHeader, byte_count: usize, runs: &[u8]) {
+    pub fn record_sent(
+        &mut self,
+        now: Instant,
+        header: RecordHeader,
+        byte_count: usize,
+        runs: &[u8],
+        may_repeat: bool,
+    ) {
         self.connections.count_bytes(byte_count);
-        self.outbound.iter_mut().for_each(|it| it.record_sent(now, self.current, header, byte_count, runs));
+        self.outbound.iter_mut().for_each(|it| it.record_sent(now, self.current, header, byte_count, runs, may_repeat));
     }
 
     pub fn get_repair_connection(&self) -> Option<Connection> {

@@ -214,11 +214,12 @@ impl Outbound {
         header: RecordHeader,
         size: usize,
         runs: &[u8],
+        may_repeat: bool,
     ) {
         self.backlog_bytes = self.backlog_bytes.saturating_add(size);
         let record = self.controller.record_sent(now, size, header.is_report_requested);
         self.sender.record_sent(connection, record, self.controller.get_rtt(), !runs.is_empty());
-        if self.is_repairing(now) && !runs.is_empty() {
+        if may_repeat && self.is_repairing(now) && !runs.is_empty() {
             self.repairs.retain_record(header.sequence, connection, record, runs);
         }
     }
@@ -392,7 +393,7 @@ mod tests {
         let (mut outbound, sent_at) = (Outbound::new(RTT), Instant::ZERO + Duration::from_secs(100));
         for sequence in 0..100 {
             let header = RecordHeader { sequence, sent_at: 0, is_report_requested: false };
-            outbound.record_sent(sent_at, Connection::Bulk(0), header, PACKET_SIZE, &[0]);
+            outbound.record_sent(sent_at, Connection::Bulk(0), header, PACKET_SIZE, &[0], true);
         }
         (1..=40).find(|&second| {
             let (now, record_counts) = (sent_at + Duration::from_secs(second.into()), &[0, get_count(second)]);
@@ -412,7 +413,7 @@ mod tests {
         let (mut outbound, sent_at) = (Outbound::new(rtt), Instant::ZERO + Duration::from_secs(100));
         for (index, sent_at) in [(0, sent_at), (1, sent_at + interval)] {
             let header = RecordHeader { sequence: index.into(), sent_at: 0, is_report_requested: false };
-            outbound.record_sent(sent_at, Connection::Bulk(index), header, PACKET_SIZE, &[0]);
+            outbound.record_sent(sent_at, Connection::Bulk(index), header, PACKET_SIZE, &[0], true);
         }
         let (now, mut connections) = (sent_at + interval + rtt, BulkConnections::new(true));
         let delays = Some(Delays { min: 0, latest_above_min: 0, max_rise: max_rise_ms * 1000, burst_span: 0 });
