@@ -56,3 +56,26 @@ No whole run was made there. By the sums above, one test per CPU and one scenari
 - `set -e` ended a failing shell function before `time` reported, so its stage had no duration. `.ci/test-stages` now has that case.
 - The fault tests took a session's first path for a move. With two sessions in a client, that voided 9 attempts in one run, in which a bystander had been interrupted.
 - Limits for rare races went wrong three times: see [failover-57](bugs/failover-57.md).
+
+## Counts instead of single seeds
+
+**Problem.** One more frame of six bytes on each link failed six of the simulator's 500 tests. Each asserted a property on one seed, or on a few. Run on more seeds, the code before that frame failed them just as often, so they had passed by chance, and each showed an open bug.
+
+| Test | Seeds | Fail at 9119623e | With the frame | Limit | Every seed must |
+|---|---|---|---|---|---|
+| A download behind an aborted one's backlog, after the link fell from 50 to 0.5 Mbit/s, never pauses for 3 s | 60 | 31 | 24 | 36 | Pause under 12 s |
+| A download after a handover to 700 ms takes under 30 s | 60 | 5 | 4 | 9 | Take under 45 s |
+| A download at 700 ms leaves a relay with 2% loss, without BBR | 60 | 22 | 22 | 30 | |
+| The same with BBR, unless it keeps half of its rate | 60 | 5 | 6 | 11 | |
+| Twenty uploads behind one router get 60%, with keystroke p99 under 0.5 s | 30 | 11 | 8 | 15 | Get 50%, with p99 under 1 s |
+| No stream waits 5 s after a crash at 128 kbit/s | 400 | 2 | 4 | 8 | Wait under 11 s |
+| Scenarios that once exceeded their class's bound | 19 | 0 | 1 | 2, as at a4364f9b | Fail only by a delay |
+
+The column for 9119623e is that commit with the day's first fixes, none of which touch rates. Each limit is about the 99th percentile of a binomial count at the mean of both columns. A limit may only fall.
+
+The classes of known delays have limits too, over 1,200 random seeds and 64 that once failed. They had 15, 19 and 12 runs, and their limits are 19, 24 and 15. Exact sets of failing seeds had been pinned again in nine commits, once for one byte of gossip.
+
+| Option | Verdict |
+|---|---|
+| Vary the change until the old seeds pass | It tests nothing, and the next change fails others |
+| Fix the seven bugs first | The formats of the release were broken meanwhile |

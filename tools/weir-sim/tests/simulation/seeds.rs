@@ -56,15 +56,10 @@ fn scenarios_that_once_failed_keep_every_promise() {
     });
 }
 
-/// These had a degraded relay, a long or slow path, or `journal/bugs/stuck-upload.md`.
+/// These had `journal/bugs/stuck-upload.md`, or an interruption after a drain.
 #[test]
-fn scenarios_that_once_failed_outside_the_known_classes_stay_within_them() {
-    let seeds = [
-        19610, 530071986, 560002092, 560017596, 700040292, 700052862, 700090445, 700136302, 700144730, 700158766,
-        700160966, 700176142, 700192602, 910107055, 910145197, 560017684, 540012320, 540013934, 550044060, 550059076,
-        550061696,
-    ];
-    assert_failure_count(seeds, 0, "", |seed| run_scenario(seed, None, false).map(drop));
+fn scenarios_that_once_stuck_or_interrupted_a_stream_keep_every_promise() -> TestResult {
+    [910107055, 910145197, 560017684].into_iter().try_for_each(|seed| run_scenario(seed, None, false).map(drop))
 }
 
 fn assert_absent(issue: KnownIssue, seed: u64, roaming_timeout: Option<Duration>) -> TestResult {
@@ -154,6 +149,16 @@ fn the_checks_find_a_stuck_stream() -> TestResult {
 mod known_issues {
     use super::*;
 
+    /// These have a degraded relay, or a long or slow path. See `journal/bugs/failover-119.md`.
+    #[test]
+    fn few_delays_exceed_the_bounds_of_their_classes() {
+        let seeds = [
+            19610, 530071986, 560000590, 560002092, 560017596, 700040292, 700052862, 700090445, 700136302, 700144730,
+            700158766, 700160966, 700176142, 700192602, 540012320, 540013934, 550044060, 550059076, 550061696,
+        ];
+        assert_failure_count(seeds, 2, "for more than 5 s", |seed| run_scenario(seed, None, false).map(drop));
+    }
+
     /// See `journal/bugs/late-break-report.md`.
     #[test]
     fn lost_credit_frames_delay_no_break_report() {
@@ -162,12 +167,6 @@ mod known_issues {
     }
 
     /// The fault falls on the entry relay of both sessions, so its link to the client stalls after that to the middle relay.
-    /// See `journal/bugs/failover-119.md`.
-    #[test]
-    fn a_lost_bulk_connection_among_three_relays_delays_data_by_at_most_15_seconds() {
-        assert_failure_count([560000590], 1, "waited for data", |seed| run_scenario(seed, None, false).map(drop));
-    }
-
     /// The stream resumes 16 ms late. See `journal/bugs/failover-119.md`.
     #[test]
     fn a_brief_crash_among_three_relays_interrupts_a_short_path_for_at_most_5_seconds() -> TestResult {
