@@ -432,6 +432,9 @@ impl AdminRun<'_> {
             list.check_titles_and_footers(&identities.into_iter().map(|it| (it.name, it.kind)).collect());
         }
         warn_about_names("Inactive in the file, and so treated as not listed", list.inactive_names.iter());
+        if !list.ignored_titles.is_empty() {
+            eprintln!("Ignored columns: {:?}. If one marks leavers, pass --active-if.", list.ignored_titles);
+        }
         Ok(list.roster)
     }
 
@@ -614,7 +617,8 @@ fn request_confirmation(preview: String) -> Result<(), Error> {
     if answer.trim().eq_ignore_ascii_case("yes") { Ok(()) } else { Err(Error::Cancelled) }
 }
 
-/// Decodes UTF-8, or UTF-16 after a byte order mark. Names are ASCII, so other encodings damage only ignored text.
+/// Decodes UTF-8, or UTF-16 after a byte order mark. Invalid bytes become U+FFFD, which a staff list refuses in a
+/// cell that it uses.
 fn read_text(path: &Path) -> Result<String, Error> {
     let bytes = std::fs::read(path).map_err(Error::from_io(format!("cannot read {}", path.display())))?;
     Ok(encoding_rs::UTF_8.decode(&bytes).0.into_owned())

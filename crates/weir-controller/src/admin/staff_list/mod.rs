@@ -5,6 +5,7 @@
 
 mod schema;
 mod status;
+mod status_signs;
 mod status_words;
 mod table;
 #[cfg(test)]
@@ -24,6 +25,7 @@ use self::{
 use super::api::{Invitee, Kind, Roster};
 use crate::error::refuse_input;
 
+const ENCODING_ADVICE: &str = ". The file is not UTF-8, which may be the cause; save it as \"CSV UTF-8\"";
 const TOTAL_LABELS: [&str; 4] = ["total", "totals", "subtotal", "grandtotal"];
 /// The labels of totals that are also people's names.
 const AMBIGUOUS_TOTAL_LABELS: [&str; 2] = ["sum", "count"];
@@ -34,6 +36,8 @@ pub struct StaffList {
     pub roster: Roster,
     /// The names that a status column marks as inactive.
     pub inactive_names: Vec<Name>,
+    /// The titles of the columns that have values, and neither a role nor an option.
+    pub ignored_titles: Vec<String>,
     /// Unlisted words above the header, in the name column, with their lines.
     title_names: Vec<(Name, u64)>,
     /// The invitees whose rows may be a footer or a heading.
@@ -46,7 +50,10 @@ impl StaffList {
     pub fn parse(text: &str, options: &ColumnOptions, common_groups: &[Name]) -> Result<Self, Refusal> {
         let mut table = find_table(text, options)?;
         table.rows.retain(|row| !row.is_repetition_of(&table.header));
-        let header_error = |message| refuse_input(Some(table.header.line), message);
+        let header_error = |message: String| {
+            let is_damaged = table.header.iter().chain([message.as_str()]).any(is_undecoded);
+            refuse_input(Some(table.header.line), if is_damaged { message + ENCODING_ADVICE } else { message })
+        };
         let schema = Schema::new(&table, options).map_err(header_error)?;
         if schema.group_columns.is_empty() && common_groups.is_empty() {
             return Err(header_error("the header has no `groups` column; add one or pass --group".into()));
@@ -60,6 +67,7 @@ impl StaffList {
             }
         }
         let statuses = StatusColumns::new(&table.header, &rows, &schema, options).map_err(header_error)?;
+        list.ignored_titles = statuses.other_columns.iter().map(|column| table.header.get(*column).into()).collect();
         list.read_rows(&rows, &schema, &statuses, common_groups);
         list.find_title_names(&table.titles, &schema);
         list.find_footer_names(&rows, &schema);
@@ -157,8 +165,13 @@ impl StaffList {
     }
 
     fn add_error(&mut self, line: u64, message: String) {
+        let message = if is_undecoded(&message) { message + ENCODING_ADVICE } else { message };
         self.roster.errors.push(LineError { line, message });
     }
+}
+
+fn is_undecoded(text: &str) -> bool {
+    text.contains(char::REPLACEMENT_CHARACTER)
 }
 
 fn describe_row_above_header(name: &Name) -> String {

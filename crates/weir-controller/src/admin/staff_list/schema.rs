@@ -6,7 +6,7 @@ use clap::Args;
 use weir_directory::{Name, NameError};
 use weir_enrollment::api::Refusal;
 
-use super::table::{Row, Source, Table, normalize_text};
+use super::table::{Row, Source, Table, compose_text, normalize_text};
 use crate::error::refuse_input;
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
@@ -48,7 +48,7 @@ impl std::str::FromStr for ActiveCondition {
         let (column, values) = text.split_once('=').ok_or("expected COLUMN=VALUE[,VALUE...]")?;
         Ok(Self {
             column: column.trim().into(),
-            values: values.split(',').map(|it| it.trim().to_lowercase()).collect(),
+            values: values.split(',').map(|it| compose_text(it.trim()).to_lowercase()).collect(),
         })
     }
 }

@@ -4,6 +4,7 @@
 
 use super::{
     schema::{ActiveCondition, ColumnOptions, Schema, select_columns},
+    status_signs::find_suspect_row,
     status_words::*,
     table::{Row, normalize_text, normalize_value},
 };
@@ -20,6 +21,8 @@ enum Format {
 pub(super) struct StatusColumns<'a> {
     header: &'a Row,
     columns: Vec<(usize, Format)>,
+    /// Those with values and no role, which no option has named.
+    pub other_columns: Vec<usize>,
 }
 
 impl<'a> StatusColumns<'a> {
@@ -36,7 +39,10 @@ impl<'a> StatusColumns<'a> {
                 || schema.group_columns.contains(&column)
                 || schema.ignored_columns.contains(&column);
             if !values.is_empty() {
-                if !rows.is_empty() && !rows.iter().any(|row| values.contains(&row.get(column).to_lowercase())) {
+                // A cell that is not UTF-8 is refused with that cause.
+                let may_match =
+                    |cell: &str| values.contains(&cell.to_lowercase()) || cell.contains(char::REPLACEMENT_CHARACTER);
+                if !rows.is_empty() && !rows.iter().any(|row| may_match(row.get(column))) {
                     let column = header.describe_column(column);
                     return Err(format!("no row has any of the values {values:?} of --active-if in {column}"));
                 }
@@ -48,10 +54,13 @@ impl<'a> StatusColumns<'a> {
                 }
             }
         }
-        for column in other_columns {
-            check_unrelated_column(header, rows, column, !columns.is_empty())?;
+        // Active Directory sets these for some minutes after mistyped passwords, and has the status in `Enabled`.
+        let has_enabled_column = columns.iter().any(|(column, _)| header.get(*column) == "Enabled");
+        let is_lockout = |column: usize| has_enabled_column && DIRECTORY_LOCKOUT_TITLES.contains(&header.get(column));
+        for column in other_columns.iter().copied().filter(|column| !is_lockout(*column)) {
+            check_unrelated_column(header, rows, column)?;
         }
-        Ok(Self { header, columns })
+        Ok(Self { header, columns, other_columns })
     }
 
     /// A row is active only if every status column says so.
@@ -77,6 +86,7 @@ impl Format {
     fn is_active(&self, value: &str) -> Option<bool> {
         let word = normalize_value(value);
         match self {
+            _ if value.contains(char::REPLACEMENT_CHARACTER) => None,
             Self::ActiveValues(values) => Some(values.contains(&value.to_lowercase())),
             Self::Status => parse_status(&word),
             Self::Flag { is_true_active } if TRUE_WORDS.contains(&word.as_str()) => Some(*is_true_active),
@@ -87,7 +97,7 @@ impl Format {
     }
 }
 
-fn parse_status(word: &str) -> Option<bool> {
+pub(super) fn parse_status(word: &str) -> Option<bool> {
     let is_active = ACTIVE_WORDS.contains(&word) || OTHER_ACTIVE_STATUSES.contains(&word);
     (is_active || INACTIVE_WORDS.contains(&word)).then_some(is_active)
 }
@@ -108,40 +118,8 @@ fn find_format(title: &str) -> Option<Format> {
 }
 
 /// Refuses a column whose title or values suggest a status, unless all of its values are active.
-///
-/// Exports have flags such as `DirSyncEnabled` and `LockedOut` beside their status, so a status word within a title or a
-/// remark counts only without `has_status_column`.
-fn check_unrelated_column(header: &Row, rows: &[&Row], column: usize, has_status_column: bool) -> Result<(), String> {
-    let title = normalize_text(header.get(column));
-    let has_title_part = |parts: &[&[&str]]| parts.concat().iter().any(|part| title.contains(part));
-    let is_active_word = |word: &str| ACTIVE_WORDS.contains(&word) || FOREIGN_ACTIVE_WORDS.contains(&word);
-    let has_status_values = rows.iter().any(|row| is_active_word(&normalize_value(row.get(column))));
-    let may_be_status = has_status_values || has_title_part(&[&UNKNOWN_STATUS_TITLES]);
-    let is_inactive_title = has_title_part(&[&INACTIVE_WORDS, &FOREIGN_INACTIVE_WORDS, &LOCKOUT_TITLES]);
-    let is_active_title = has_title_part(&[&ACTIVE_WORDS, &FOREIGN_ACTIVE_WORDS, &SIGN_IN_TITLES]);
-    let is_inactive_flag = |value: &str, word: &str| {
-        let is_false = FALSE_WORDS.contains(&word) || FOREIGN_FALSE_WORDS.contains(&word);
-        match is_inactive_title {
-            // `Date left` has dates, and `Days left` has numbers.
-            true => TRUE_WORDS.contains(&word) || (!is_false && value.parse::<f64>().is_err()),
-            false => is_active_title && is_false,
-        }
-    };
-    let is_inactive_remark = |value: &str| {
-        let mut words = value.split_whitespace().map(normalize_value);
-        words.any(|word| REMARK_WORDS.contains(&word.as_str()) || FOREIGN_INACTIVE_WORDS.contains(&word.as_str()))
-    };
-    let may_be_inactive = |row: &&&Row| {
-        let (value, word) = (row.get(column), normalize_value(row.get(column)));
-        match parse_status(&word) {
-            Some(is_active) => !is_active,
-            None if word.is_empty() || is_active_word(&word) => false,
-            None => {
-                may_be_status || (!has_status_column && (is_inactive_flag(value, &word) || is_inactive_remark(value)))
-            }
-        }
-    };
-    let Some(row) = rows.iter().find(may_be_inactive) else { return Ok(()) };
+fn check_unrelated_column(header: &Row, rows: &[&Row], column: usize) -> Result<(), String> {
+    let Some(row) = find_suspect_row(header, rows, column) else { return Ok(()) };
     Err(format!(
         "{} may be a status, since it has {:?} on line {}; {}",
         header.describe_column(column),

@@ -80,6 +80,14 @@ pub(super) const SIGN_IN_TITLES: [&str; 9] = [
     "canlogin",
     "hasaccess",
 ];
+/// Parts of the titles of flags that concern a feature and not the account, such as `DirSyncEnabled`.
+pub(super) const FEATURE_TITLES: [&str; 10] =
+    ["sync", "mfa", "2fa", "2sv", "2step", "factor", "mailbox", "forwarding", "delegat", "notification"];
+/// Words that leave a title such as `Active (Y/N)` or `Date left` about the account alone.
+pub(super) const FORMAT_WORDS: [&str; 10] =
+    ["yn", "yesno", "tf", "truefalse", "flag", "date", "year", "on", "at", "ad"];
+/// As Active Directory spells them.
+pub(super) const DIRECTORY_LOCKOUT_TITLES: [&str; 3] = ["LockedOut", "lockoutTime", "AccountLockoutTime"];
 /// Words of a remark, such as `Suspended pending review`.
 pub(super) const REMARK_WORDS: [&str; 8] =
     ["suspended", "terminated", "deactivated", "deprovisioned", "offboarded", "resigned", "dismissed", "leaver"];
@@ -127,5 +135,28 @@ pub(super) const FOREIGN_INACTIVE_WORDS: [&str; 27] = [
     "nieaktywny",
     "zablokowany",
 ];
-pub(super) const FOREIGN_FALSE_WORDS: [&str; 12] =
-    ["nein", "falsch", "nei", "nej", "usann", "non", "faux", "falso", "não", "nee", "onwaar", "nie"];
+pub(super) const FOREIGN_TRUE_WORDS: [&str; 19] = [
+    "t",
+    "x",
+    "on",
+    "ja",
+    "j",
+    "wahr",
+    "sann",
+    "sant",
+    "sand",
+    "oui",
+    "vrai",
+    "sí",
+    "si",
+    "verdadero",
+    "vero",
+    "sim",
+    "verdadeiro",
+    "waar",
+    "tak",
+];
+pub(super) const FOREIGN_FALSE_WORDS: [&str; 17] = [
+    "f", "off", "nein", "falsch", "nei", "nej", "usann", "falskt", "falsk", "non", "faux", "falso", "não", "nee",
+    "onwaar", "nie", "fałsz",
+];

@@ -1,6 +1,7 @@
 //! Splits CSV text into rows with their line numbers.
 
 use csv::{ReaderBuilder, StringRecord};
+use unicode_normalization::UnicodeNormalization;
 
 /// Appended to the text as a line of its own. It is a record of its own unless a quote is still open.
 const END_MARKER: &str = "\0";
@@ -51,7 +52,7 @@ pub(super) struct Source(String);
 impl Source {
     pub fn new(text: &str) -> Self {
         // The reader counts only line feeds as lines.
-        Self(format!("{}\n{END_MARKER}", text.replace("\r\n", "\n").replace('\r', "\n")))
+        Self(format!("{}\n{END_MARKER}", compose_text(text).replace("\r\n", "\n").replace('\r', "\n")))
     }
 
     /// Returns the rows that have a value.
@@ -78,6 +79,11 @@ impl Source {
     }
 }
 
+/// Gives an accented letter one form, whichever system has written it.
+pub(super) fn compose_text(text: &str) -> String {
+    text.nfc().collect()
+}
+
 /// Reduces a title to its lowercase letters and digits, without a remark such as `[Required]`.
 pub(super) fn normalize_text(text: &str) -> String {
     let text = text.split_once('[').filter(|(start, _)| !start.is_empty()).map_or(text, |(start, _)| start);
@@ -86,5 +92,5 @@ pub(super) fn normalize_text(text: &str) -> String {
 
 /// Reduces a status to its lowercase letters and digits. A remark stays, since it may reverse the status.
 pub(super) fn normalize_value(text: &str) -> String {
-    text.chars().filter(|character| character.is_alphanumeric()).flat_map(char::to_lowercase).collect()
+    text.nfc().filter(|character| character.is_alphanumeric()).flat_map(char::to_lowercase).collect()
 }

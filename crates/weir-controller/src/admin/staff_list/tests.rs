@@ -229,3 +229,82 @@ fn footer_is_not_invited() {
         assert_eq!(read_list(&format!("user,groups\nsum,\ntotal,it\n{name},\n"), &[]).unwrap().len(), 3);
     }
 }
+
+/// Returns the text of a file that has `text` in Windows-1252.
+fn damage_text(text: &str) -> String {
+    String::from_utf8_lossy(&encoding_rs::WINDOWS_1252.encode(text).0).into_owned()
+}
+
+#[test]
+fn leaver_is_never_kept_whatever_the_other_columns_and_the_encoding() {
+    let other_columns =
+        [("Phone", "1", "2"), ("Status", "Active", "Active"), ("Employment status", "Full-time", "Part-time")];
+    for (title, active, inactive) in [
+        ("Active (Y/N)", "Y", "N"),
+        ("Active (Y/N)", "Y", ""),
+        ("Active user", "T", "F"),
+        ("Active employee", "✓", "✗"),
+        ("Active in payroll", "yes", "ended"),
+        ("Aktiv", "SANT", "FALSKT"),
+        ("Aktiv", "TOSI", "EPÄTOSI"),
+        ("Date left", "", "20261231"),
+        ("Left on", "", "46387"),
+        ("Left the company", "0", "1798675200"),
+        ("Left the company", "-", "✓"),
+        ("Gesperrt", "Nein", "Ja"),
+        ("Bloqué", "Non", "Oui"),
+        ("Locked", "false", "true"),
+        ("Kontostatus", "aktiv", ""),
+        ("État du compte", "Activé", "Désactivé"),
+        ("Notes", "", "Suspended pending review"),
+        ("Notes", "", "Compte désactivé"),
+    ] {
+        for (other_title, first, second) in other_columns {
+            let text =
+                format!("user,groups,{other_title},{title}\nada,it,{first},{active}\nbo,it,{second},{inactive}\n");
+            for text in [damage_text(&text), unicode_normalization::UnicodeNormalization::nfd(&*text).collect(), text] {
+                let result = read_list(&text, &[]);
+                assert!(result.as_ref().is_err_and(|error| error.contains("column 4")), "{text:?}: {result:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn unrelated_columns_need_no_option() {
+    for (title, first, second) in [
+        ("Department", "Sales", ""),
+        ("Téléphone", "+33 1 23", "0612345678"),
+        ("Prénom", "Zoé", "André"),
+        ("Last active", "2027-01-09", ""),
+        ("Active projects", "3", "0"),
+        ("Active project", "Aurora", "Borealis"),
+        ("Days left", "1", "12,5"),
+        ("Budget left", "25000", ""),
+        ("MFA enabled", "Yes", "No"),
+        ("onPremisesSyncEnabled", "True", ""),
+        ("LockedOut", "False", "True"),
+        ("Gesperrt", "Nein", ""),
+        ("Aktiv", "SANT", "SANT"),
+    ] {
+        let text = format!("user;groups;Enabled;{title}\nada;it;True;{first}\nbo;it;True;{second}\n");
+        for text in [damage_text(&text), text] {
+            assert_eq!(read_list(&text, &[]), Ok(vec!["ada: it".into(), "bo: it".into()]), "{text:?}");
+            assert_eq!(StaffList::parse(&text, &ColumnOptions::default(), &[]).unwrap().ignored_titles.len(), 1);
+        }
+    }
+}
+
+#[test]
+fn accented_status_is_matched_or_refused_with_its_encoding() {
+    let (composed, decomposed) = ("En congé", "En conge\u{301}");
+    for (cell, value) in [(composed, decomposed), (decomposed, composed)] {
+        let text = format!("user;groups;Statut\nada;it;Actif\nbo;it;{cell}\n");
+        assert_eq!(read_list(&text, &[&format!("--active-if=Statut=Actif,{value}")]).unwrap().len(), 2);
+    }
+    for (title, active) in [("Statut", "Actif"), ("Statut", "Activé"), ("État", "Actif")] {
+        let text = damage_text(&format!("user;groups;{title}\nada;it;{active}\nbo;it;{composed}\n"));
+        let error = read_list(&text, &[&format!("--active-if={title}={active},{composed}")]).unwrap_err();
+        assert!(error.contains("not UTF-8"), "{error}");
+    }
+}
