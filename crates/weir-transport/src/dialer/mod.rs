@@ -232,7 +232,7 @@ impl Dialer {
     where
         Handshake: Future<Output = Result<T, HandshakeError>>,
     {
-        start_seeding_generator();
+        let _seeding = start_seeding_generator();
         let (known_mode, needs_websocket) = {
             let history = self.lock_history();
             (history.get_current_mode(), history.workarounds.needs_websocket)
@@ -322,9 +322,22 @@ impl Dialer {
 
 /// AWS-LC collects CPU jitter for about 60 ms before a process's first random bytes. This overlaps that with the first
 /// TCP connect.
-fn start_seeding_generator() {
+fn start_seeding_generator() -> JoinGuard {
     static STARTED: Once = Once::new();
-    STARTED.call_once(|| drop(std::thread::Builder::new().spawn(|| aws_lc_rs::rand::fill(&mut [0]))));
+    let mut thread = None;
+    STARTED.call_once(|| thread = std::thread::Builder::new().spawn(|| _ = aws_lc_rs::rand::fill(&mut [0])).ok());
+    JoinGuard(thread)
+}
+
+/// Joins a thread when it is dropped. AWS-LC aborts if a thread uses it while the process exits.
+struct JoinGuard(Option<std::thread::JoinHandle<()>>);
+
+impl Drop for JoinGuard {
+    fn drop(&mut self) {
+        if let Some(thread) = self.0.take() {
+            let _ = thread.join();
+        }
+    }
 }
 
 impl fmt::Debug for Dialer {
