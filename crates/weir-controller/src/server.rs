@@ -1,6 +1,10 @@
 //! The HTTPS API: accepts connections, authenticates callers and dispatches requests.
 
-use std::{net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    net::SocketAddr,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use http_body_util::{BodyExt, Limited};
 use hyper::{
@@ -30,6 +34,7 @@ use crate::{
     admin::{
         api::{ADMIN_PATH, ADMIN_TIMEOUT, AdminRequest, AdminResponse, RequestOptions},
         console::{ConsoleListener, Transport, route::is_console_path},
+        json_api::PendingDelivery,
     },
     config::ControllerConfig,
     controller::Controller,
@@ -110,6 +115,7 @@ impl Server {
     }
 
     /// Requests in progress at shutdown are dropped: each has either committed or rolled back, and callers retry.
+    /// Only a request to the identity provider is awaited, because it cannot be repeated.
     pub async fn serve(self, shutdown: impl Future<Output = ()>) {
         tracing::info!(event = "controller_started", address = %self.local_address());
         let Self { listener, console_listener, controller, maintenance, metrics, dialer } = self;
@@ -118,7 +124,7 @@ impl Server {
         let shared = Arc::new(Shared {
             controller: controller.clone(),
             metrics,
-            logins,
+            logins: logins.clone(),
             enrollments: Default::default(),
             renewals: Default::default(),
             checks: Default::default(),
@@ -144,6 +150,9 @@ impl Server {
             () = shutdown => {}
         }
         drop(stop_sender);
+        if let Some(logins) = logins {
+            logins.stop_refreshes().await;
+        }
         let _ = timeout(Duration::from_secs(2), controller.close()).await;
     }
 }
@@ -178,6 +187,7 @@ async fn run_until_stopped(mut stop_receiver: watch::Receiver<()>, connection: i
 
 async fn serve_json_connection(shared: Arc<Shared>, stream: HttpsStream, permit: HandshakePermit, start: RequestStart) {
     let (controller, permit) = (&shared.controller, &permit);
+    let delivery = OnceLock::new();
     let answer_request = async |request: Request| {
         let path = request.uri().path();
         let (endpoint, mut response) = if is_console_path(path) {
@@ -195,10 +205,17 @@ async fn serve_json_connection(shared: Arc<Shared>, stream: HttpsStream, permit:
         shared.metrics.requests.get_or_create(&[("endpoint", endpoint), ("result", label)]).inc();
         // On a reused connection, an old request could not be told from one that follows an idle period.
         close_after(&mut response);
+        if let Some(pending) = response.extensions_mut().remove::<PendingDelivery>() {
+            let _ = delivery.set(pending);
+        }
         response
     };
     if let Err(error) = serve_requests(stream, |request| (false, answer_request(request))).await {
         tracing::debug!(event = "connection_failed", %error);
+    } else if let Some(PendingDelivery { name, command_id }) = delivery.get()
+        && let Err(error) = controller.confirm_delivery(name, *command_id).await
+    {
+        tracing::error!(event = "request_failed", endpoint = "api", %error);
     }
 }
 

@@ -58,7 +58,7 @@ impl Controller {
             return Ok(Outcome { reply, is_replicated: true });
         }
         if let AdminRequest::ConfirmDelivery { command_id } = request {
-            self.confirm_delivery(command, *command_id).await?;
+            self.confirm_delivery(command.principal.get_name(), *command_id).await?;
             return Ok(Outcome { reply: AdminReply::Done, is_replicated: true });
         }
         let inputs = self.prepare_inputs(command, request).await?;
@@ -174,13 +174,13 @@ impl Controller {
     }
 
     /// Records that the caller of the command `command_id` holds its tokens.
-    async fn confirm_delivery(&self, command: &Command<'_>, command_id: i64) -> Result<(), Error> {
+    pub(crate) async fn confirm_delivery(&self, actor: &Name, command_id: i64) -> Result<(), Error> {
         let end_delivery = |transaction: &mut Transaction<'_>| {
             let Some(delivery) = transaction.base.deliveries.get(&command_id) else { return Ok(Vec::new()) };
             transaction.entry.deliveries.push((command_id, None));
             Ok(delivery.seed_ids.clone())
         };
-        let (seed_ids, _) = self.write(command.principal.get_name().as_str(), WriteMode::Command, end_delivery).await?;
+        let (seed_ids, _) = self.write(actor.as_str(), WriteMode::Command, end_delivery).await?;
         delete_seeds(&self.database, &seed_ids).await
     }
 

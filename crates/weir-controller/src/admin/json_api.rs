@@ -1,5 +1,7 @@
 //! The JSON API: ordinary HTTPS on the controller's port, with a bearer token.
 
+use std::time::Duration;
+
 use data_encoding::BASE64;
 use http_body_util::{BodyExt, Limited};
 use hyper::{
@@ -8,7 +10,11 @@ use hyper::{
     header::{ALLOW, AUTHORIZATION, CACHE_CONTROL, CONTENT_TYPE, HeaderValue, WWW_AUTHENTICATE},
 };
 use serde_json::{Value, json};
-use weir_enrollment::api::{NETWORK_DOCUMENT_PATH, NetworkDocument, Refusal};
+use weir_directory::Name;
+use weir_enrollment::{
+    api::{NETWORK_DOCUMENT_PATH, NetworkDocument, Refusal},
+    get_unix_seconds,
+};
 
 use super::{
     api::{AdminReply, AdminRequest, RequestOptions},
@@ -24,6 +30,15 @@ use crate::{controller::Controller, error::Error, http_connection::Request, requ
 const MAX_BODY_SIZE: usize = 64 << 20;
 /// `false` if the request has made a change that fewer than half of the relays hold.
 const REPLICATION_HEADER: &str = "weir-replicated";
+const DELIVERY_POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+/// An extension of a response whose tokens count as delivered once it has been written.
+#[derive(Clone)]
+pub(crate) struct PendingDelivery {
+    /// Of the API token.
+    pub name: Name,
+    pub command_id: i64,
+}
 
 pub(crate) struct Failure {
     pub status: StatusCode,
@@ -122,16 +137,40 @@ impl Controller {
         let (head, body) = request.into_parts();
         let body = read_body(body).await?;
         let request = parse_request(&head.method, head.uri.path_and_query().map_or("", |it| it.as_str()), &body)?;
-        let command = Command { principal: Principal::Token(&token), options: RequestOptions::default(), start };
-        let Outcome { reply, is_replicated } = self.execute_command(&command, &request).await?;
+        // The repetition of an invitation replaces its token, and that of a staff list would skip the joiners.
+        let is_staff_list = matches!(request, AdminRequest::Sync { .. }) && !request.is_read_only();
+        let command_id = is_staff_list.then(|| rand::random_range(1..=i64::MAX));
+        let options = RequestOptions { command_id, ..RequestOptions::default() };
+        if is_staff_list {
+            self.wait_for_deliveries().await?;
+        }
+        let command = Command { principal: Principal::Token(&token), options, start };
+        let Outcome { mut reply, is_replicated } = self.execute_command(&command, &request).await?;
+        let command_id = command_id.filter(|_| !reply.get_tokens().is_empty());
         let (status, value) = self.convert_reply(&request, reply)?;
         let mut response = create_response(status, &value);
+        if let Some(command_id) = command_id {
+            response.extensions_mut().insert(PendingDelivery { name: token.name.clone(), command_id });
+        }
         if !request.is_read_only() {
             response
                 .headers_mut()
                 .insert(REPLICATION_HEADER, HeaderValue::from_static(if is_replicated { "true" } else { "false" }));
         }
         Ok(response)
+    }
+
+    /// Waits until the commands that are delivering tokens now have done so, or their leases have ended. `weir admin`
+    /// repeats its request instead.
+    async fn wait_for_deliveries(&self) -> Result<(), Error> {
+        for (command_id, delivery) in self.get_snapshot().deliveries.clone() {
+            while delivery.leased_until > get_unix_seconds() && self.get_snapshot().deliveries.contains_key(&command_id)
+            {
+                tokio::time::sleep(DELIVERY_POLL_INTERVAL).await;
+                self.refresh_snapshot().await?;
+            }
+        }
+        Ok(())
     }
 
     fn convert_reply(&self, request: &AdminRequest, reply: AdminReply) -> Result<(StatusCode, Value), Failure> {

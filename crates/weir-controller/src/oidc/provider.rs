@@ -20,7 +20,7 @@ use weir_transport::Dialer;
 
 use crate::oidc_config::OidcConfig;
 
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
+pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
 /// Bounds how long a key that the provider has withdrawn is accepted.
 const METADATA_LIFETIME: Duration = Duration::from_secs(600);
 const MAX_REQUEST_COUNT: usize = 64;
@@ -198,9 +198,12 @@ impl Provider {
             format!("Basic {}", BASE64.encode(format!("{}:{}", encode_text(client_id), encode_text(secret)).as_bytes()))
         });
         let secret_field = client_secret.iter().filter(|_| !has_basic_method).map(|secret| ("client_secret", secret));
+        // A token endpoint may refuse a client that is identified twice. Some device endpoints read only the form.
+        let id_field =
+            (authorization.is_none() || endpoint != metadata.token_endpoint).then_some(("client_id", client_id));
         let form = Serializer::new(String::new())
             .extend_pairs(fields)
-            .append_pair("client_id", client_id)
+            .extend_pairs(id_field)
             .extend_pairs(secret_field)
             .finish();
         self.send_request(endpoint, authorization, Some(form)).await

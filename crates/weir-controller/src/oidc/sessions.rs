@@ -10,8 +10,11 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
-use tokio::sync::Mutex;
-use weir_directory::{Credential, Name, decode, encode};
+use tokio::{
+    sync::{Mutex, RwLock},
+    time::timeout,
+};
+use weir_directory::{Credential, Name, decode_prefix, encode};
 use weir_enrollment::{
     api::{DeviceAuthorization, LoginProof, LoginReply, LoginRequest, LoginSettings, Refusal, compute_nonce},
     get_unix_seconds,
@@ -20,7 +23,9 @@ use weir_transport::Dialer;
 
 use super::{
     accounts::{Admission, Confirmation},
+    claim_sources::ClaimSources,
     provider::{Claims, ErrorResponse, Provider, ProviderError, Tokens},
+    refresh_lease::{REFRESH_TIMEOUT, RefreshLease},
 };
 use crate::{
     account::{Subject, convert_to_name},
@@ -40,6 +45,14 @@ pub(crate) struct ProviderSession {
     subject: Subject,
     /// The claim `sub`, which differs from the subject under another `subject_claim`.
     user_id: String,
+    claim_sources: ClaimSources,
+}
+
+impl ProviderSession {
+    /// A session of an earlier release lacks `claim_sources`, whose default is encoded as zeros.
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        decode_prefix(&[bytes, &encode(&ClaimSources::default())].concat())
+    }
 }
 
 pub(crate) struct Logins {
@@ -48,12 +61,25 @@ pub(crate) struct Logins {
     /// A provider may end a login whose refresh token is used twice, so each device's renewals run in turn.
     renewal_locks: [Mutex<()>; LOCK_COUNT],
     hasher: RandomState,
+    /// Whether the replica has stopped. Each refresh holds it for reading.
+    is_stopped: RwLock<bool>,
 }
 
 impl Logins {
     pub fn new(controller: Arc<Controller>, config: OidcConfig, dialer: Dialer) -> Self {
         let renewal_locks = std::array::from_fn(|_| Mutex::new(()));
-        Self { controller, provider: Provider::new(config, dialer), renewal_locks, hasher: RandomState::new() }
+        Self {
+            controller,
+            provider: Provider::new(config, dialer),
+            renewal_locks,
+            hasher: RandomState::new(),
+            is_stopped: RwLock::new(false),
+        }
+    }
+
+    /// Waits until the refreshes in progress have saved their tokens, which the provider has rotated, and starts no other.
+    pub async fn stop_refreshes(&self) {
+        let _ = timeout(REFRESH_TIMEOUT, async { *self.is_stopped.write().await = true }).await;
     }
 
     pub async fn get_settings(&self) -> Result<LoginSettings, Refusal> {
@@ -99,8 +125,16 @@ impl Logins {
             "it has no refresh token, which renewals need; allow the application that grant and offline_access".into(),
         ))?;
         let name_claim = Some(&config.name_claim).filter(|_| config.assigns_groups());
-        let required_claims = name_claim.into_iter().chain(&config.groups_claim);
-        let claims = self.complete_claims(&tokens, Some(claims), required_claims, &user_id).await?.unwrap_or_default();
+        let user_info = match name_claim.into_iter().chain(&config.groups_claim).all(|name| claims.contains_key(name)) {
+            // Okta's ID tokens may lack claims.
+            false => self.fetch_user_info(&tokens, &user_id).await?,
+            // It only shows whether renewals can read the groups there.
+            true if config.groups_claim.is_some() => self.fetch_user_info(&tokens, &user_id).await.unwrap_or(None),
+            true => None,
+        };
+        let mut claim_sources = ClaimSources::default();
+        claim_sources.record_answer(config, &claims, user_info.as_ref());
+        let claims: Claims = user_info.into_iter().flatten().chain(claims).collect();
         let is_unverified = claims.get("email_verified").is_some_and(|it| *it == false || it == "false");
         let name = match read_text(&claims, &config.name_claim).map(str::parse::<Name>) {
             _ if config.name_claim == "email" && is_unverified => {
@@ -112,7 +146,7 @@ impl Logins {
         let confirmation = Confirmation { subject: subject.clone(), groups: self.read_groups(&claims)?, start_version };
         Ok(Ok((
             Admission { confirmation, name, request },
-            ProviderSession { rotation_count: 0, refresh_token, subject, user_id },
+            ProviderSession { rotation_count: 0, refresh_token, subject, user_id, claim_sources },
         )))
     }
 
@@ -140,11 +174,36 @@ impl Logins {
     ) -> Result<(Confirmation, Vec<u8>), Error> {
         let device = (&credential.name, credential.generation);
         let _lock = self.renewal_locks[self.hasher.hash_one(device) as usize % LOCK_COUNT].lock().await;
+        let (database, is_stopped) = (&self.controller.database, self.is_stopped.read().await);
+        if *is_stopped {
+            return Err(Refusal::Unavailable.into());
+        }
+        self.controller.refresh_snapshot().await?;
+        let start_version = self.controller.get_snapshot().version();
+        let lease = RefreshLease::acquire(database, credential).await?;
+        let result = self.redeem_refresh_token(credential, sealed_session).await;
+        if let Some(lease) = lease {
+            lease.release(database).await;
+        }
+        drop(is_stopped);
+        let (mut session, tokens) = result?;
+        let groups = self.read_refreshed_groups(&tokens, &mut session).await.map_err(Refusal::from)?;
+        let confirmation = Confirmation { subject: session.subject.clone(), groups, start_version };
+        Ok((confirmation, self.seal_session(credential, &session)))
+    }
+
+    /// Uses the newest refresh token of the device and the database, and saves its successor.
+    async fn redeem_refresh_token(
+        &self,
+        credential: &Credential,
+        sealed_session: Option<Vec<u8>>,
+    ) -> Result<(ProviderSession, Tokens), Error> {
+        let device = (&credential.name, credential.generation);
         let query = sqlx::query_scalar("SELECT sealed_session FROM login_sessions WHERE name = $1 AND generation = $2");
         let query = query.bind(device.0.as_str()).bind(device.1 as i64);
         let stored: Option<Vec<u8>> = query.fetch_optional(&self.controller.database.pool).await?;
         let open_session = |sealed: Vec<u8>| {
-            decode::<ProviderSession>(&self.controller.key_file.open_session(&encode(&device), &sealed)?)
+            ProviderSession::decode(&self.controller.key_file.open_session(&encode(&device), &sealed)?)
         };
         let session =
             stored.into_iter().chain(sealed_session).filter_map(open_session).max_by_key(|it| it.rotation_count);
@@ -153,8 +212,6 @@ impl Logins {
         if session.subject.issuer != self.provider.config.issuer {
             return Err(require_login("the network has another identity provider").into());
         }
-        self.controller.refresh_snapshot().await?;
-        let start_version = self.controller.get_snapshot().version();
         let grant = [("grant_type", "refresh_token"), ("refresh_token", &session.refresh_token)];
         let tokens = match self.provider.request_tokens(&grant).await {
             Err(ProviderError::Refused(it)) if it.error != "invalid_client" => {
@@ -169,27 +226,26 @@ impl Logins {
                 tracing::error!(event = "login_session_not_saved", name = %credential.name, %error);
             }
         }
-        let groups = self.read_refreshed_groups(&tokens, &session).await.map_err(Refusal::from)?;
-        Ok((
-            Confirmation { subject: session.subject.clone(), groups, start_version },
-            self.seal_session(credential, &session),
-        ))
+        Ok((session, tokens))
     }
 
+    /// Returns `None` if the answer says nothing about the user's groups.
     async fn read_refreshed_groups(
         &self,
         tokens: &Tokens,
-        session: &ProviderSession,
+        session: &mut ProviderSession,
     ) -> Result<Option<Vec<Name>>, ProviderError> {
-        let (claims, groups_claim) =
-            (self.provider.verify_id_token(tokens, None).await?, &self.provider.config.groups_claim);
-        if claims.as_ref().is_some_and(|claims| claims["sub"] != session.user_id) {
+        let (id_token, config) = (self.provider.verify_id_token(tokens, None).await?, &self.provider.config);
+        if id_token.as_ref().is_some_and(|claims| claims["sub"] != session.user_id) {
             return Err(ProviderError::Invalid("its ID token has another subject than the login".into()));
         }
-        match self.complete_claims(tokens, claims, groups_claim.iter(), &session.user_id).await? {
-            None if groups_claim.is_some() => Ok(None),
-            claims => self.read_groups(&claims.unwrap_or_default()),
-        }
+        let is_complete =
+            config.groups_claim.iter().all(|name| id_token.as_ref().is_some_and(|it| it.contains_key(name)));
+        let user_info = if is_complete { None } else { self.fetch_user_info(tokens, &session.user_id).await? };
+        let has_groups = session.claim_sources.has_groups(config, id_token.as_ref(), user_info.as_ref());
+        id_token.iter().for_each(|claims| session.claim_sources.record_answer(config, claims, None));
+        let groups = self.read_groups(&user_info.into_iter().chain(id_token).flatten().collect())?;
+        Ok(groups.filter(|_| has_groups))
     }
 
     async fn save_session(&self, credential: &Credential, session: &ProviderSession) -> Result<(), Error> {
@@ -208,22 +264,11 @@ impl Logins {
         Ok(query.execute(&mut *connection).await.map(drop)?)
     }
 
-    /// Adds the claims of the UserInfo endpoint if `claims` lack one of `required_claims`, as Okta's ID tokens may.
-    async fn complete_claims(
-        &self,
-        tokens: &Tokens,
-        claims: Option<Claims>,
-        mut required_claims: impl Iterator<Item = &String>,
-        user_id: &str,
-    ) -> Result<Option<Claims>, ProviderError> {
-        if required_claims.all(|name| claims.as_ref().is_some_and(|claims| claims.contains_key(name))) {
-            return Ok(claims);
-        }
-        let Some(mut user_info) = self.provider.fetch_user_info(tokens).await? else { return Ok(claims) };
+    async fn fetch_user_info(&self, tokens: &Tokens, user_id: &str) -> Result<Option<Claims>, ProviderError> {
+        let Some(user_info) = self.provider.fetch_user_info(tokens).await? else { return Ok(None) };
         if read_text(&user_info, "sub")? != user_id {
             return Err(ProviderError::Invalid("its UserInfo has another subject than its ID token".into()));
         }
-        user_info.extend(claims.unwrap_or_default());
         Ok(Some(user_info))
     }
 
@@ -277,5 +322,16 @@ impl From<ProviderError> for Refusal {
                 refuse_input(None, format!("the identity provider's answer is refused: {cause}"))
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn session_of_an_earlier_release_is_decoded() {
+        let session = ProviderSession::decode(&encode(&(3u64, "token", ("1", "https://issuer.test"), "user"))).unwrap();
+        assert_eq!((session.rotation_count, &*session.refresh_token, &*session.user_id), (3, "token", "user"));
     }
 }

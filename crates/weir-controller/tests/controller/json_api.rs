@@ -219,3 +219,22 @@ async fn delayed_request_does_not_undo_a_later_command() {
         assert_eq!(network.query_admin("list technicians").await, expected, "{line}");
     }
 }
+
+#[tokio::test]
+async fn repeated_staff_list_returns_the_tokens_of_a_lost_reply_once() {
+    let mut api = Api::start().await;
+    let (token, mut relay) = (api.add_token("portal --role owner").await, api.network.add_node("relay-0").await);
+    let body = json!({ "technicians": [{ "name": "ada", "groups": ["field"] }] });
+    // The reply waits for the relay, which does not poll.
+    let is_abandoned = tokio::select! {
+        biased;
+        () = wait_until("the list is applied", async || api.network.get_state("ada").await == "invited") => true,
+        _ = api.send_request(&token, "PUT staff", body.clone()) => false,
+    };
+    api.network.stop_replica(0).await;
+    api.network.start_replica(0).await;
+    relay.synchronize_directory().await;
+    let reply = api.require_success(&token, "PUT staff", body.clone()).await;
+    assert!(!is_abandoned || reply["tokens"][0]["name"] == "ada", "{reply}");
+    assert_eq!(api.require_success(&token, "PUT staff", body).await["tokens"], json!([]));
+}

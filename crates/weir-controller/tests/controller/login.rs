@@ -12,6 +12,7 @@ use crate::{
     merge::{restore_and_fork, restore_and_recover},
     staff::sync_rows,
     support::{
+        postgresql::PostgreSql,
         provider::{Provider, generate_key},
         *,
     },
@@ -206,4 +207,96 @@ async fn device_whose_log_entry_is_lost_does_not_renew_without_the_provider() {
     relay.synchronize_directory().await;
     provider.lock_state().users.clear();
     assert_eq!(get_refusal(ada.renew_identity().await), Refusal::EnrollmentLost);
+}
+
+#[tokio::test]
+async fn absent_claim_removes_groups_only_in_a_source_that_had_them() {
+    let (profile, full) =
+        (json!({ "email": "ada@example.com" }), json!({ "email": "ada@example.com", "groups": ["field"] }));
+    for (first_user_info, refreshed_id_token, expected_count) in [
+        (&profile, None, 1),
+        (&profile, Some(json!({})), 1),
+        (&profile, Some(profile.clone()), 0),
+        (&full, None, 0),
+        (&full, Some(json!({})), 0),
+    ] {
+        let (network, provider) = start_network(Some("groups")).await;
+        provider.lock_state().user_info = Some(first_user_info.clone());
+        let mut ada = provider.sign_in(&network, "1", "ada").await.unwrap();
+        provider.lock_state().user_info = Some(profile.clone());
+        provider.lock_state().has_refreshed_id_token = refreshed_id_token.is_some();
+        provider.set_claims("1", refreshed_id_token.clone().unwrap_or(json!({})));
+        for _ in 0..2 {
+            ada.renew_identity().await.unwrap();
+            assert_eq!(
+                ada.identity.credential().groups.len(),
+                expected_count,
+                "{first_user_info} {refreshed_id_token:?}"
+            );
+        }
+    }
+}
+
+#[tokio::test]
+async fn client_with_a_secret_is_identified_once() {
+    let provider = Provider::start().await;
+    provider.set_claims("1", json!({}));
+    let oidc = OidcConfig { client_secret: Some("secret".into()), ..provider.create_config() };
+    let network = Network::start_with(1, |config| config.oidc = Some(oidc)).await;
+    network.run_admin("link ada 1").await.unwrap();
+    provider.sign_in(&network, "1", "ada").await.unwrap().renew_identity().await.unwrap();
+}
+
+/// Returns once the provider has rotated the token, with its answer a second away and the device's request abandoned.
+async fn abandon_renewal(provider: &Provider, node: &mut Node) {
+    provider.lock_state().refresh_delay = Duration::from_secs(1);
+    tokio::select! {
+        biased;
+        () = wait_until("the token is rotated", async || provider.lock_state().refresh_count > 0) => {}
+        result = node.renew_identity() => result.unwrap(),
+    }
+    provider.lock_state().refresh_delay = Duration::ZERO;
+}
+
+#[tokio::test]
+async fn login_outlasts_a_restart_during_its_renewal() {
+    let (mut network, provider) = start_network(Some("groups")).await;
+    let mut ada = provider.sign_in(&network, "1", "ada").await.unwrap();
+    abandon_renewal(&provider, &mut ada).await;
+    network.stop_replica(0).await;
+    network.start_without_relays().await;
+    ada.renew_identity().await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn renewal_that_moves_to_another_replica_uses_no_token_twice() {
+    let (database, provider) = (PostgreSql::start(reserve_address()), Provider::start().await);
+    provider.set_claims("1", json!({}));
+    let oidc = Some(provider.create_config());
+    let network =
+        Network::start_with(2, |config| (config.database, config.oidc) = (Some(database.get_url()), oidc)).await;
+    network.run_admin("link ada 1").await.unwrap();
+    let mut ada = provider.sign_in(&network, "1", "ada").await.unwrap();
+    let select_replica = |node: &Node, index: usize| {
+        let controllers = vec![network.addresses[index].to_string()];
+        node.state_directory.save_identity(&weir_directory::Identity { controllers, ..node.identity.clone() }).unwrap();
+    };
+    select_replica(&ada, 0);
+    abandon_renewal(&provider, &mut ada).await;
+    select_replica(&ada, 1);
+    ada.renew_identity().await.unwrap();
+}
+
+#[tokio::test]
+async fn slow_answer_of_the_provider_does_not_undo_a_later_command() {
+    let (network, provider) = start_network(Some("groups")).await;
+    let mut ada = provider.sign_in(&network, "1", "ada").await.unwrap();
+    provider.lock_state().refresh_delay = Duration::from_secs(2);
+    let remove_group = async {
+        wait_until("the provider has answered", async || provider.lock_state().refresh_count > 0).await;
+        provider.set_claims("1", json!({ "groups": [] }));
+        network.run_admin("set-groups ada@example.com --none").await.unwrap();
+    };
+    let _ = tokio::join!(ada.renew_identity(), remove_group);
+    assert_eq!(network.query_admin("list technicians").await[0]["groups"], json!([]));
 }

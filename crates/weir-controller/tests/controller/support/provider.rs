@@ -4,6 +4,7 @@ use std::{
     collections::HashMap,
     convert::Infallible,
     sync::{Arc, Mutex, MutexGuard},
+    time::Duration,
 };
 
 use http_body_util::{BodyExt, Full};
@@ -34,6 +35,12 @@ pub struct ProviderState {
     pub users: HashMap<String, Value>,
     /// The answer to every token request, if it is set.
     pub error: Option<(u16, &'static str)>,
+    /// The claims of the UserInfo endpoint besides `sub`, which is `1`. Without them it has no such endpoint.
+    pub user_info: Option<Value>,
+    pub has_refreshed_id_token: bool,
+    /// Between the rotation of a token and the answer.
+    pub refresh_delay: Duration,
+    pub refresh_count: usize,
     /// The subject and nonce of each code or refresh token. Each works once.
     grants: HashMap<String, (String, Option<String>)>,
 }
@@ -50,6 +57,10 @@ impl Provider {
             signing_key: (Algorithm::ES256, key),
             users: HashMap::new(),
             error: None,
+            user_info: None,
+            has_refreshed_id_token: true,
+            refresh_delay: Duration::ZERO,
+            refresh_count: 0,
             grants: HashMap::new(),
         };
         let provider =
@@ -102,9 +113,17 @@ impl Provider {
             let (socket, _) = listener.accept().await.unwrap();
             let service = service_fn(async |request: hyper::Request<hyper::body::Incoming>| {
                 let (head, body) = request.into_parts();
-                let form =
+                let form: HashMap<_, _> =
                     url::form_urlencoded::parse(&body.collect().await.unwrap().to_bytes()).into_owned().collect();
-                let (status, body) = self.lock_state().answer_request(&self.issuer, head.uri.path(), form);
+                let delay =
+                    if form.contains_key("refresh_token") { self.lock_state().refresh_delay } else { Duration::ZERO };
+                // As Okta is reported to answer.
+                let (status, body) = match head.headers.contains_key("authorization") && form.contains_key("client_id")
+                {
+                    true => (401, json!({ "error": "invalid_request" })),
+                    false => self.lock_state().answer_request(&self.issuer, head.uri.path(), form),
+                };
+                tokio::time::sleep(delay).await;
                 Ok::<_, Infallible>(
                     Response::builder().status(status).body(Full::<Bytes>::from(body.to_string())).unwrap(),
                 )
@@ -127,15 +146,21 @@ impl ProviderState {
                 200,
                 json!({ "keys": [{ "kty": "unknown" }, Jwk::from_encoding_key(&self.published_key, Algorithm::ES256).unwrap()] }),
             );
+        } else if let Some(mut claims) = self.user_info.clone().filter(|_| path == "/user") {
+            claims["sub"] = "1".into();
+            return (200, claims);
         } else if path != "/token" {
+            let user_info = self.user_info.as_ref().map(|_| format!("{issuer}/user"));
             let [authorization, token, keys] = ["authorize", "token", "keys"].map(|path| format!("{issuer}/{path}"));
             return (
                 200,
-                json!({ "issuer": issuer, "authorization_endpoint": authorization, "token_endpoint": token, "jwks_uri": keys }),
+                json!({ "issuer": issuer, "authorization_endpoint": authorization, "token_endpoint": token, "jwks_uri": keys, "userinfo_endpoint": user_info }),
             );
         } else if let Some((status, error)) = self.error {
             return (status, json!({ "error": error }));
         }
+        let is_refresh = form.contains_key("refresh_token");
+        self.refresh_count += usize::from(is_refresh);
         let grant = self.grants.remove(form.get("code").or(form.get("refresh_token")).unwrap());
         let Some((subject, nonce)) = grant.filter(|(subject, _)| self.users.contains_key(subject)) else {
             return (400, json!({ "error": "invalid_grant" }));
@@ -146,6 +171,7 @@ impl ProviderState {
         fields.extend(self.users[&subject].as_object().unwrap().clone());
         fields.retain(|_, value| !value.is_null());
         let id_token = jsonwebtoken::encode(&Header::new(self.signing_key.0), &claims, &self.signing_key.1).unwrap();
+        let id_token = Some(id_token).filter(|_| !is_refresh || self.has_refreshed_id_token);
         (
             200,
             json!({ "access_token": "unused", "id_token": id_token, "refresh_token": self.add_grant(&subject, None) }),
