@@ -58,7 +58,7 @@ limit of 16,384 streams, and the application's own TIME-WAIT, of which there was
 | The pool is 198.19.0.0/16 | 100.64.0.0/10 is what ships and carriers use. Browsers take 198.19 for public, so Weir's own check of pages covers the device |
 | An address is never reused | With reuse, a program's cached address leads to another host. A page could then fill the pool with made-up names, so beyond a quarter of it a new name must exist at the site. Checking every name would cost each first lookup a round trip |
 | Routes with holes cut out, at first in the main table and [now in `local`](tun-routes.md) | Policy rules outlive a crash. `uidrange` would not keep other users out, since anyone can bind to the device |
-| Without systemd-resolved, a first `nameserver` on loopback | At an address of the device, each query after a crash would wait for a timeout. A closed port answers at once |
+| Without systemd-resolved, a first `nameserver` on loopback | At an address of the device, each query after a crash would wait for a timeout. A closed port answers at once. [Three servers](tun-dns.md) have replaced it |
 | `ip` and `resolvectl` as programs | Netlink and D-Bus libraries add about 20 crates to the process that runs as root |
 
 ## Who answers DNS

@@ -24,6 +24,7 @@ pub mod scim_filter;
 pub mod snapshot;
 pub mod socks;
 pub mod staff_list;
+pub mod system_state;
 pub mod tun_packet;
 pub mod websocket;
 
@@ -58,6 +59,7 @@ pub const TARGETS: &[Target] = list_targets!(
     socks,
     json_api,
     staff_list,
+    system_state,
     tun_packet,
     websocket
 );

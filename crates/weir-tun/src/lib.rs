@@ -33,7 +33,7 @@ pub mod parsers {
 
     pub use crate::{
         dns::message::Query,
-        helper::routes::RouteTable,
+        helper::{resolved::ResolvedState, resolver::ResolverState, routes::RouteTable},
         packet::{Packet, Payload, build_datagram, build_segment},
         splicer::{Event, Splicer},
     };

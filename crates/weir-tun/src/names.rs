@@ -32,6 +32,28 @@ impl CapturedNames {
         list_ancestors(name).any(|ancestor| self.parent_domains.contains(ancestor))
     }
 
+    /// Whether `name` is a listed name to which a resolver has added one of `search_domains`.
+    pub fn has_search_suffix(&self, name: &str, search_domains: &[String]) -> bool {
+        search_domains
+            .iter()
+            .any(|it| name.strip_suffix(it).and_then(|it| it.strip_suffix('.')).is_some_and(|it| self.is_listed(it)))
+    }
+
+    /// Whether `domain` is among those of [`Self::select_domains`] only as a parent, and no listed name needs it.
+    pub fn is_optional_parent(&self, domain: &str, domains: &BTreeSet<String>) -> bool {
+        self.parent_domains.contains(domain) && !self.is_contested(domain, domains)
+    }
+
+    /// Whether `other_domain` matches a listed name at least as closely as each of `domains` does.
+    pub fn is_contested(&self, other_domain: &str, domains: &BTreeSet<String>) -> bool {
+        let has_closer_domain = |name: &str| {
+            let mut candidates = [name].into_iter().chain(list_ancestors(name));
+            candidates.any(|it| it.len() > other_domain.len() && domains.contains(it))
+        };
+        let mut names = self.patterns.iter().map(|pattern| pattern.trim_start_matches("*."));
+        self.is_listed(other_domain) || names.any(|it| is_within_domain(it, other_domain) && !has_closer_domain(it))
+    }
+
     /// Returns the domains for systemd-resolved. A name stays beside its parent, which another link may have too.
     pub fn select_domains(&self) -> BTreeSet<String> {
         let domains = self.patterns.iter().filter(|it| it.contains('.')).map(|it| it.trim_start_matches("*.").into());
@@ -39,6 +61,17 @@ impl CapturedNames {
         domains.extend(self.parent_domains.iter().take(MAX_DOMAIN_COUNT - domains.len()).cloned());
         domains
     }
+}
+
+/// Whether `name` is `domain` or lies below it. The root is empty.
+pub fn is_within_domain(name: &str, domain: &str) -> bool {
+    name.strip_suffix(domain).is_some_and(|prefix| prefix.is_empty() || domain.is_empty() || prefix.ends_with('.'))
+}
+
+/// One label that is too long for DNS would make systemd-resolved refuse all domains.
+pub fn is_domain(text: &str) -> bool {
+    weir_directory::Destination::new(text, None).is_ok_and(|it| it.host() == text)
+        && text.split('.').all(|label| (1..64).contains(&label.len()))
 }
 
 fn list_ancestors(name: &str) -> impl Iterator<Item = &str> {

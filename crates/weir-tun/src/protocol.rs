@@ -23,12 +23,12 @@ use tokio::{
     net::{UnixListener, UnixStream},
 };
 
-use crate::{Pool, names::CapturedNames};
+use crate::{Pool, dns::router::Upstreams, names::CapturedNames};
 
 /// An abstract name belongs to the network namespace, as the device does, and leaves no file behind.
 const SOCKET_NAME: &str = "weir-tun";
-/// The device, and a UDP and a TCP socket for each of three DNS addresses.
-const MAX_DESCRIPTOR_COUNT: usize = 7;
+/// The device, and a UDP and a TCP socket for each of five DNS addresses.
+const MAX_DESCRIPTOR_COUNT: usize = 11;
 const MAX_MESSAGE_SIZE: u64 = 4 << 20;
 
 /// From the client: what it serves.
@@ -53,6 +53,8 @@ pub struct NetworkState {
     pub has_sender_filter: bool,
     /// The name servers of the computer. A change may mean that a relay has another address.
     pub resolvers: Vec<SocketAddr>,
+    #[serde(default)]
+    pub upstreams: Upstreams,
     /// Other links' routes. A change may mean that the computer has moved.
     pub routes: BTreeSet<(IpNet, Option<IpAddr>)>,
     /// The addresses of the pool that lead to another link.

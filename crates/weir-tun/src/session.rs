@@ -111,6 +111,7 @@ pub(crate) struct DeviceContext {
     pub network: watch::Sender<NetworkState>,
     /// Their names are never captured.
     pub infrastructure_hosts: Mutex<BTreeSet<String>>,
+    pub has_dns_over_tcp: bool,
     router: Arc<Router>,
     flows: watch::Sender<FlowCounts>,
 }
@@ -160,7 +161,9 @@ async fn run_session(
         detach_filter(device.as_fd())?;
     }
     let (device, router) = (Device::new(device)?, Arc::<Router>::default());
-    router.resolvers.write().clone_from(&state.resolvers);
+    router.set_resolvers(&state);
+    let dns_sockets = Vec::from_iter(dns_sockets.into_iter().map(socket2::Socket::from));
+    let has_dns_over_tcp = dns_sockets.iter().any(|socket| socket.r#type().is_ok_and(|it| it == socket2::Type::STREAM));
     let book = match address_book.take().filter(|book| book.pool == state.pool) {
         Some(book) => book,
         None => AddressBook::load(state.pool, state_directory.path().join(ADDRESS_FILE))?.into(),
@@ -174,14 +177,17 @@ async fn run_session(
         address_book: address_book.insert(book).clone(),
         network: watch::Sender::new(state),
         infrastructure_hosts: Mutex::default(),
+        has_dns_over_tcp,
         router,
         flows: watch::Sender::default(),
     });
     let (mut dns_servers, mut tasks) = (JoinSet::new(), JoinSet::new());
-    for socket in dns_sockets.into_iter().map(socket2::Socket::from) {
-        match socket.local_addr()?.as_socket().is_some_and(|address| address.ip() == CLIENT_SERVER) {
-            true => dns::start_server(&mut dns_servers, &session, session.pool, socket)?,
-            false => dns::start_server(&mut dns_servers, &session.router, session.pool, socket)?,
+    for socket in dns_sockets {
+        match socket.local_addr()?.as_socket().ok_or(io::ErrorKind::InvalidData)?.ip() {
+            address if address == CLIENT_SERVER => dns::start_server(&mut dns_servers, &session, session.pool, socket)?,
+            address => {
+                dns::start_server(&mut dns_servers, &session.router.create_endpoint(address), session.pool, socket)?
+            }
         }
     }
     let follow_network = states.try_for_each(async |state| {
@@ -196,7 +202,7 @@ async fn run_session(
                 None => TunStatus::Waiting,
             },
         );
-        session.router.resolvers.write().clone_from(&state.resolvers);
+        session.router.set_resolvers(&state);
         session.network.send_replace(state);
         Ok(())
     });

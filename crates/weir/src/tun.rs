@@ -4,7 +4,7 @@ use std::{
     env, fs,
     os::unix::fs::{MetadataExt, PermissionsExt},
     path::{Path, PathBuf},
-    process::Command,
+    process::{Command, Stdio},
     time::Duration,
 };
 
@@ -70,9 +70,22 @@ pub async fn run_command(command: TunCommand) -> Result<()> {
         TunCommand::Serve(arguments) => {
             let (options, mut stop_signals) = (arguments.to_options()?, StopSignals::new()?);
             logging::start(&Config::default().log)?;
+            let _watchdog = start_watchdog(options.pool).context("cannot start /bin/sh")?;
             Ok(weir_tun::serve_helper(options, stop_signals.receive()).await?)
         }
     }
+}
+
+/// Runs `weir tun restore` as soon as this process is killed, since names do not resolve until then. Dropping the result
+/// cancels that.
+fn start_watchdog(pool: Pool) -> Result<tokio::process::Child> {
+    let mut command = tokio::process::Command::new("/bin/sh");
+    command
+        .args(["-c", r#"read -r line; exec "$0" tun restore --pool "$1""#])
+        .arg(env::current_exe()?)
+        .arg(pool.to_string());
+    command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null());
+    Ok(command.process_group(0).kill_on_drop(true).spawn()?)
 }
 
 async fn install_service(options: HelperOptions) -> Result<()> {
@@ -81,7 +94,9 @@ async fn install_service(options: HelperOptions) -> Result<()> {
     run_program("systemctl", &["daemon-reload"])
         .context("without systemd, let the service manager run `weir tun serve`")?;
     let executable = install_executable().with_context(|| format!("cannot write {COPY_PATH}"))?;
-    fs::write(UNIT_PATH, format_unit(&executable, options)).with_context(|| format!("cannot write {UNIT_PATH}"))?;
+    let write_unit =
+        || fs::write(UNIT_PATH, format_unit(&executable, options)).and_then(|()| fs::File::open(UNIT_PATH)?.sync_all());
+    write_unit().with_context(|| format!("cannot write {UNIT_PATH}"))?;
     for arguments in [&["daemon-reload"][..], &["enable", UNIT_NAME], &["restart", UNIT_NAME]] {
         run_program("systemctl", arguments)?;
     }
@@ -109,6 +124,7 @@ fn install_executable() -> Result<PathBuf> {
     let copy = tempfile::NamedTempFile::new_in(directory)?.into_temp_path();
     std::io::copy(&mut fs::File::open(path)?, &mut fs::File::create(&copy)?)?;
     fs::set_permissions(&copy, fs::Permissions::from_mode(0o755))?;
+    fs::File::open(&copy)?.sync_all()?;
     copy.persist(COPY_PATH)?;
     Ok(COPY_PATH.into())
 }
@@ -130,7 +146,7 @@ fn format_unit(executable: &Path, HelperOptions { user_id, pool }: HelperOptions
         "[Unit]\nDescription=Weir TUN helper\nAfter=systemd-resolved.service\nStartLimitIntervalSec=0\n\n\
          [Service]\nExecStart={executable} tun serve --user {user_id} --pool {pool}\n\
          ExecStopPost={executable} tun restore --pool {pool}\nRestart=always\nRestartSec=1\n\
-         CapabilityBoundingSet=CAP_NET_ADMIN CAP_NET_BIND_SERVICE CAP_DAC_OVERRIDE CAP_BPF\nNoNewPrivileges=yes\n\n\
+         CapabilityBoundingSet=CAP_NET_ADMIN CAP_NET_BIND_SERVICE CAP_DAC_OVERRIDE CAP_LEASE CAP_BPF\nNoNewPrivileges=yes\n\n\
          [Install]\nWantedBy=multi-user.target\n"
     )
 }

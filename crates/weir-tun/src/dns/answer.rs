@@ -6,7 +6,10 @@ use simple_dns::{RCODE, TYPE};
 use tokio::{io::AsyncReadExt, time::timeout};
 use weir_directory::{DOMAIN_SUFFIX, Destination, HostPattern, RecordType};
 
-use super::{Responder, message::Query};
+use super::{
+    Responder,
+    message::{Query, is_truncated},
+};
 use crate::{capture::list_proxy_hosts, session::DeviceContext};
 
 /// A stub resolver gives up after 5 s and asks again, which an unknown name should not need.
@@ -21,7 +24,16 @@ impl Responder for DeviceContext {
             self.record_drop("malformed_dns");
             return None;
         };
-        Some(answer_query(self, &query).await.unwrap_or_else(|| query.reply_without_records(RCODE::Refused)))
+        Some(match answer_query(self, &query).await {
+            // The resolver would repeat the query to the server that has the TCP port.
+            Some(reply) if is_truncated(&reply) && !self.has_dns_over_tcp => {
+                let error = "the answer needs TCP, and another server has port 53 on all addresses";
+                tracing::warn!(event = "tun_lookup_failed", name = query.name, error);
+                query.reply_without_records(RCODE::ServerFailure)
+            }
+            Some(reply) => reply,
+            None => query.reply_without_records(RCODE::Refused),
+        })
     }
 
     fn record_drop(&self, cause: &'static str) {
@@ -59,10 +71,11 @@ async fn answer_query(session: &DeviceContext, query: &Query<'_>) -> Option<Vec<
     };
     // An idle client's directory may be old.
     if !is_listed() {
-        let _ = timeout(FETCH_TIMEOUT, client.fetch_directory()).await;
-    }
-    if !is_listed() {
-        return service.map(|_| query.reply_without_records(RCODE::NameError));
+        let fetch = timeout(FETCH_TIMEOUT, client.fetch_directory()).await;
+        if !is_listed() {
+            let code = if matches!(fetch, Ok(Ok(_))) { RCODE::NameError } else { RCODE::ServerFailure };
+            return service.map(|_| query.reply_without_records(code));
+        }
     }
     let result = match record_type {
         Some(record_type) => query_site(session, name, record_type).await.map(|it| query.reply_with_records(&it)),

@@ -95,6 +95,10 @@ impl<'a> Query<'a> {
     }
 }
 
+pub fn is_truncated(reply: &[u8]) -> bool {
+    simple_dns::header_buffer::has_flags(reply, PacketFlag::TRUNCATION).unwrap_or(false)
+}
+
 pub fn has_response_code(reply: &[u8], code: RCODE) -> bool {
     simple_dns::header_buffer::rcode(reply).is_ok_and(|it| it == code)
 }

@@ -3,6 +3,7 @@
 mod answer;
 pub mod message;
 pub mod router;
+pub mod scope;
 
 use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 
@@ -18,7 +19,7 @@ use crate::{Pool, pool::Side};
 
 pub const DNS_PORT: u16 = 53;
 /// For each socket, of queries that wait for another server and of TCP connections.
-const MAX_TASK_COUNT: usize = 512;
+const MAX_TASK_COUNT: usize = 2048;
 const MAX_MESSAGE_SIZE: usize = 4096;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 const ERROR_DELAY: Duration = Duration::from_millis(50);

@@ -2,70 +2,103 @@
 //! network's resolve while either is stopped.
 
 use std::{
+    collections::VecDeque,
     io,
-    net::{Ipv4Addr, SocketAddr},
+    net::{IpAddr, Ipv4Addr, SocketAddr},
+    sync::Arc,
     time::Duration,
 };
 
-use futures_util::future::select_ok;
-use parking_lot::RwLock;
+use futures_util::{StreamExt, stream::FuturesUnordered};
+use parking_lot::{Mutex, RwLock};
+use serde::{Deserialize, Serialize};
 use simple_dns::RCODE;
 use tokio::{
     net::{TcpStream, UdpSocket},
-    sync::Semaphore,
-    time::{Instant, sleep, timeout_at},
+    sync::{Semaphore, oneshot},
+    time::{Instant, timeout, timeout_at},
 };
 
 use super::{
     DNS_PORT, MAX_TASK_COUNT, Responder,
     answer::SITE_TIMEOUT,
     message::{Query, has_response_code},
-    read_message, write_message,
+    read_message,
+    scope::{Scope, select_servers},
+    write_message,
 };
-use crate::names::CapturedNames;
+use crate::{names::CapturedNames, protocol::NetworkState};
 
 /// Where the client answers. It refuses a name that is not the network's.
 pub const CLIENT_SERVER: Ipv4Addr = Ipv4Addr::new(127, 119, 101, 54);
+/// Each stands for the server of `/etc/resolv.conf` with the same index, so the resolver keeps its own order and timeouts.
+pub const LOOPBACK_SERVERS: [Ipv4Addr; 3] =
+    [Ipv4Addr::new(127, 119, 101, 53), Ipv4Addr::new(127, 119, 101, 55), Ipv4Addr::new(127, 119, 101, 56)];
 /// Below the 5 s after which a stub resolver turns to its next server.
 const FORWARD_TIMEOUT: Duration = Duration::from_secs(4);
-/// The delay before the next of the computer's servers is asked too.
-const FORWARD_STAGGER: Duration = Duration::from_millis(500);
+/// The longest `timeout` of `/etc/resolv.conf`.
+const MAX_RESOLVER_TIMEOUT: Duration = Duration::from_secs(30);
+/// Of queries that wait for the computer's servers. A further one replaces the oldest.
+const MAX_FORWARD_COUNT: usize = MAX_TASK_COUNT / 4;
+
+/// What the router knows of the computer's resolver, besides its servers.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Upstreams {
+    pub search_domains: Vec<String>,
+    /// Those of systemd-resolved, if programs use it.
+    pub scopes: Option<Vec<Scope>>,
+}
 
 pub struct Router {
     pub names: RwLock<CapturedNames>,
     /// The servers that the computer would use without Weir.
-    pub resolvers: RwLock<Vec<SocketAddr>>,
+    resolvers: RwLock<(Vec<SocketAddr>, Upstreams)>,
     /// The queries that wait for a stopped client must leave tasks for the others.
     client_permits: Semaphore,
+    /// Dropping one cancels its query.
+    forwards: Mutex<VecDeque<oneshot::Sender<()>>>,
 }
 
 impl Default for Router {
     fn default() -> Self {
-        let (names, resolvers) = Default::default();
-        Self { names, resolvers, client_permits: Semaphore::new(MAX_TASK_COUNT / 2) }
+        let (names, resolvers, forwards) = Default::default();
+        Self { names, resolvers, client_permits: Semaphore::new(MAX_TASK_COUNT / 2), forwards }
     }
 }
 
-impl Responder for Router {
+/// The router at one of its addresses.
+pub struct RouterEndpoint {
+    router: Arc<Router>,
+    /// Within `LOOPBACK_SERVERS`. `None` is the device's address, which systemd-resolved asks.
+    server_index: Option<usize>,
+}
+
+impl Responder for RouterEndpoint {
     async fn answer_request(&self, request: &[u8], is_udp: bool) -> Option<Vec<u8>> {
-        let now = Instant::now();
+        let (now, router) = (Instant::now(), &self.router);
         let Some(query) = Query::parse(request, is_udp) else {
             // The client counts it.
             UdpSocket::bind("0.0.0.0:0").await.ok()?.send_to(request, (CLIENT_SERVER, DNS_PORT)).await.ok()?;
             return None;
         };
         let is_answer = |reply: &Vec<u8>| !has_response_code(reply, RCODE::Refused);
-        let is_listed = self.names.read().is_listed(&query.name);
-        if is_listed
-            && let Some(reply) = Some(self.query_client(request, is_udp, now + SITE_TIMEOUT).await?).filter(is_answer)
-        {
-            return Some(reply);
+        let is_listed = router.names.read().is_listed(&query.name);
+        if is_listed {
+            let reply = router.query_client(request, is_udp, now + SITE_TIMEOUT).await?;
+            if is_answer(&reply) {
+                return Some(reply);
+            }
+        } else if router.names.read().has_search_suffix(&query.name, &router.resolvers.read().1.search_domains) {
+            return Some(query.reply_without_records(RCODE::NameError));
         }
         let deadline = Instant::now() + FORWARD_TIMEOUT;
-        let mut reply = self.query_resolvers(request, is_udp, deadline).await;
+        let mut reply = tokio::select! {
+            reply = timeout(MAX_RESOLVER_TIMEOUT, self.query_resolvers(&query.name, request, is_udp)) => reply.ok()?,
+            _ = router.register_forward() => return None,
+        };
         let is_unknown = reply.as_ref().is_none_or(|reply| has_response_code(reply, RCODE::NameError));
-        if is_unknown && !is_listed && self.names.read().has_parent_domain(&query.name) {
-            reply = self.query_client(request, is_udp, deadline).await.filter(is_answer).or(reply);
+        if is_unknown && !is_listed && router.names.read().has_parent_domain(&query.name) {
+            reply = router.query_client(request, is_udp, deadline).await.filter(is_answer).or(reply);
         }
         Some(reply.unwrap_or_else(|| query.reply_without_records(RCODE::ServerFailure)))
     }
@@ -76,24 +109,67 @@ impl Responder for Router {
     }
 }
 
+impl RouterEndpoint {
+    async fn query_resolvers(&self, name: &str, request: &[u8], is_udp: bool) -> Option<Vec<u8>> {
+        if let Some(index) = self.server_index {
+            let server = *self.router.resolvers.read().0.get(index)?;
+            return forward_request(server, request, is_udp).await.ok();
+        }
+        let server_lists = match &*self.router.resolvers.read() {
+            (_, Upstreams { scopes: Some(scopes), .. }) => select_servers(scopes, name),
+            (servers, _) => vec![servers.clone()],
+        };
+        // Like systemd-resolved, it takes the first success of any scope, and otherwise the last failure.
+        let queries = server_lists.iter().map(|servers| query_scope(servers, request, is_udp));
+        let (mut replies, mut last_reply) = (FuturesUnordered::from_iter(queries), None);
+        while let Some(reply) = replies.next().await {
+            last_reply = reply.or(last_reply);
+            if last_reply.as_ref().is_some_and(|reply| has_response_code(reply, RCODE::NoError)) {
+                break;
+            }
+        }
+        last_reply
+    }
+}
+
 impl Router {
+    pub fn create_endpoint(self: &Arc<Self>, address: IpAddr) -> Arc<RouterEndpoint> {
+        let server_index = LOOPBACK_SERVERS.iter().position(|&server| address == server);
+        Arc::new(RouterEndpoint { router: self.clone(), server_index })
+    }
+
+    pub fn set_resolvers(&self, state: &NetworkState) {
+        *self.resolvers.write() = (state.resolvers.clone(), state.upstreams.clone());
+    }
+
+    /// The result completes when a newer query needs the slot.
+    fn register_forward(&self) -> oneshot::Receiver<()> {
+        let ((sender, receiver), mut forwards) = (oneshot::channel(), self.forwards.lock());
+        forwards.retain(|sender| !sender.is_closed());
+        if forwards.len() >= MAX_FORWARD_COUNT {
+            forwards.pop_front();
+        }
+        forwards.push_back(sender);
+        receiver
+    }
+
     async fn query_client(&self, request: &[u8], is_udp: bool, deadline: Instant) -> Option<Vec<u8>> {
         let _permit = self.client_permits.try_acquire().ok()?;
         timeout_at(deadline, forward_request((CLIENT_SERVER, DNS_PORT).into(), request, is_udp)).await.ok()?.ok()
     }
+}
 
-    async fn query_resolvers(&self, request: &[u8], is_udp: bool, deadline: Instant) -> Option<Vec<u8>> {
-        let resolvers = Some(self.resolvers.read().clone()).filter(|resolvers| !resolvers.is_empty())?;
-        let attempts = (0..).zip(resolvers).map(|(index, resolver)| {
-            Box::pin(async move {
-                if index > 0 {
-                    sleep(FORWARD_STAGGER * index).await;
-                }
-                forward_request(resolver, request, is_udp).await
-            })
-        });
-        Some(timeout_at(deadline, select_ok(attempts)).await.ok()?.ok()?.0)
+/// Asks each of `servers` only after the previous one has failed.
+async fn query_scope(servers: &[SocketAddr], request: &[u8], is_udp: bool) -> Option<Vec<u8>> {
+    let mut last_reply = None;
+    for &server in servers {
+        let Ok(Ok(reply)) = timeout(FORWARD_TIMEOUT, forward_request(server, request, is_udp)).await else { continue };
+        if ![RCODE::ServerFailure, RCODE::Refused].into_iter().any(|code| has_response_code(&reply, code)) {
+            return Some(reply);
+        }
+        last_reply = Some(reply);
     }
+    last_reply
 }
 
 async fn forward_request(resolver: SocketAddr, request: &[u8], is_udp: bool) -> io::Result<Vec<u8>> {

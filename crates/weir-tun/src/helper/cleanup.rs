@@ -32,7 +32,7 @@ pub async fn restore_system(pool: Pool) -> io::Result<()> {
     if is_helper_running().await && sleep(EXIT_DELAY).then(|()| is_helper_running()).await {
         return Ok(());
     }
-    let restoration = restore_resolver();
+    let restoration = restore_resolver().await;
     let _lock = acquire_cleanup_lock().await;
     if is_helper_running().await {
         return restoration;

@@ -3,16 +3,20 @@
 mod cleanup;
 mod program;
 mod reconciler;
-mod resolver;
+pub mod resolved;
+pub mod resolver;
 pub mod routes;
 mod settings;
+mod shared_file;
 
 use std::{
     collections::BTreeSet,
+    convert::Infallible,
     io,
     net::{IpAddr, SocketAddr},
     os::fd::{AsFd, OwnedFd},
     sync::Arc,
+    time::Duration,
 };
 
 use futures_util::FutureExt;
@@ -20,6 +24,7 @@ use socket2::{Domain, Socket, Type};
 use tokio::{
     net::{UnixListener, UnixStream},
     task::JoinSet,
+    time::sleep,
 };
 
 pub use self::cleanup::restore_system;
@@ -27,7 +32,7 @@ use self::{
     cleanup::{acquire_cleanup_lock, end_connections, remove_leftovers, remove_settings},
     program::run_program,
     reconciler::follow_client,
-    resolver::{LOOPBACK_SERVER, restore_resolver},
+    resolver::restore_resolver,
     routes::list_device_settings,
     settings::replace_settings,
 };
@@ -36,13 +41,14 @@ use crate::{
     device::Device,
     dns::{
         self, DNS_PORT,
-        router::{CLIENT_SERVER, Router},
+        router::{CLIENT_SERVER, LOOPBACK_SERVERS, Router},
     },
     pool::Side,
     protocol, sender_filter,
 };
 
 const DEVICE_NAME: &str = "weir0";
+const RESTORE_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Clone, Copy)]
 pub struct HelperOptions {
@@ -59,7 +65,7 @@ pub async fn serve_helper(options: HelperOptions, stop: impl Future<Output = ()>
     })?;
     // Each query that waits for another server has a socket.
     weir_transport::platform::raise_descriptor_limit()?;
-    log_failure(restore_resolver());
+    log_failure(restore_resolver().await);
     let lock = acquire_cleanup_lock().await;
     log_failure(remove_leftovers(options.pool).await);
     drop(lock);
@@ -69,13 +75,22 @@ pub async fn serve_helper(options: HelperOptions, stop: impl Future<Output = ()>
         tokio::select! {
             biased;
             () = stop.clone() => break Ok(()),
+            never = keep_resolver_restored() => match never {},
             socket = accept_client(&listener, options) => match socket {
                 Ok(socket) => log_failure(serve_client(socket, options, stop.clone()).await),
                 Err(error) => break Err(error),
             },
         }
     };
-    result.and(restore_resolver()).and(remove_settings().await)
+    result.and(restore_resolver().await).and(remove_settings().await)
+}
+
+/// A VPN can put back a copy of `/etc/resolv.conf` that has the lines of an earlier session.
+async fn keep_resolver_restored() -> Infallible {
+    loop {
+        sleep(RESTORE_INTERVAL).await;
+        let _ = restore_resolver().await;
+    }
 }
 
 fn log_failure(result: io::Result<()>) {
@@ -103,9 +118,11 @@ async fn serve_client(
     let (router, mut dns_servers) = (Arc::<Router>::default(), JoinSet::new());
     let add_dns_sockets = |descriptor| {
         let mut sockets = bind_dns_sockets(CLIENT_SERVER.into())?;
-        for address in [pool.get_address(Side::Application, false), LOOPBACK_SERVER.into()] {
+        for address in
+            [pool.get_address(Side::Application, false)].into_iter().chain(LOOPBACK_SERVERS.map(IpAddr::from))
+        {
             for socket in bind_dns_sockets(address)? {
-                dns::start_server(&mut dns_servers, &router, pool, socket.try_clone()?)?;
+                dns::start_server(&mut dns_servers, &router.create_endpoint(address), pool, socket.try_clone()?)?;
                 sockets.push(socket);
             }
         }
@@ -134,7 +151,7 @@ async fn serve_client(
         () = stop => Ok(()),
         result = follow_client(socket, &router, pool, has_sender_filter) => result,
     };
-    let restoration = restore_resolver();
+    let restoration = restore_resolver().await;
     dns_servers.shutdown().await;
     log_failure(end_connections(&Device::new(descriptor)?, pool).await);
     let has_ended =

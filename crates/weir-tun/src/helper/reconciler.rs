@@ -11,26 +11,27 @@ use std::{
     time::Duration,
 };
 
-use futures_util::TryStreamExt;
+use futures_util::{TryStreamExt, future::OptionFuture};
 use tokio::{io::AsyncWrite, net::UnixStream, sync::watch, time::sleep};
-use weir_directory::Destination;
 
 use super::{
     cleanup::abort_broadcast_connections,
-    resolver::ResolverState,
+    resolver::{ResolverMonitor, ResolverState},
     routes::{RouteMonitor, RouteRequest, RouteTable},
     settings::replace_settings,
 };
 use crate::{
     Pool,
     dns::router::Router,
-    names::MAX_DOMAIN_COUNT,
+    names::{MAX_DOMAIN_COUNT, is_domain},
     pool::Side,
     protocol::{self, Capture, NetworkState},
 };
 
 /// How often the resolver's files are read, and a failed change is repeated.
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// Each poll of systemd-resolved runs a program. Most of its changes also write a file that the helper watches.
+const RESOLVED_POLL_INTERVAL: Duration = Duration::from_secs(4);
 /// That of fc00::/7. No client may take the default route.
 const MIN_PREFIX_LENGTH: u8 = 7;
 
@@ -156,31 +157,40 @@ impl Reconciler<'_> {
     }
 
     async fn follow_resolver(&self) -> Infallible {
-        let (server, mut applied_domains) = (self.pool.get_address(Side::Application, false), None);
-        let mut captures = self.capture.subscribe();
+        let (server, mut captures) = (self.pool.get_address(Side::Application, false), self.capture.subscribe());
+        // Without an inotify instance to spare, the poll remains.
+        let monitor = ResolverMonitor::open().inspect_err(|error| tracing::warn!(event = "tun_failed", %error)).ok();
         loop {
-            let resolver = ResolverState::read(server);
-            self.router.resolvers.write().clone_from(&resolver.servers);
-            update_value(&self.resolvers, |it| *it = Some(resolver.servers.clone()));
-            update_value(&self.report, |it| it.state.resolvers.clone_from(&resolver.servers));
-            let domains = captures.borrow_and_update().as_ref().map(|capture| capture.domains.clone());
-            if let Some(domains) = domains
-                && applied_domains.as_ref().is_none_or(|(state, applied)| (state, applied) != (&resolver, &domains))
-            {
-                let result = resolver.route_domains(server, &domains).await.map_err(|error| error.to_string());
-                applied_domains = result.is_ok().then_some((resolver, domains));
+            monitor.iter().for_each(ResolverMonitor::add_watches);
+            let resolver = ResolverState::read(server).await;
+            let capture = captures.borrow_and_update().clone();
+            let (servers, upstreams) = resolver.get_upstreams(capture.as_ref());
+            update_value(&self.resolvers, |it| *it = Some(servers.clone()));
+            update_value(&self.report, |it| (it.state.resolvers, it.state.upstreams) = (servers, upstreams));
+            self.router.set_resolvers(&self.report.borrow().state);
+            let mut interval = POLL_INTERVAL;
+            if let Some(capture) = &capture {
+                let result = resolver.route_domains(server, capture).await.map_err(|error| error.to_string());
+                if result.is_ok() && resolver.resolved.is_some() {
+                    interval = RESOLVED_POLL_INTERVAL;
+                }
                 update_value(&self.report, |it| it.resolver_result = Some(result));
             }
-            let _ = tokio::time::timeout(POLL_INTERVAL, captures.changed()).await;
+            let has_new_names = |new: &Option<Capture>| {
+                new.as_ref().map(|it| (&it.names, &it.domains)) != capture.as_ref().map(|it| (&it.names, &it.domains))
+            };
+            tokio::select! {
+                Some(()) = OptionFuture::from(monitor.as_ref().map(ResolverMonitor::wait_for_change)) => {}
+                _ = captures.wait_for(has_new_names) => {}
+                () = sleep(interval) => {}
+            }
         }
     }
 }
 
 /// The client is not trusted with the arguments of a program that runs as root.
 fn check_capture(mut capture: Capture) -> io::Result<Capture> {
-    let is_name = |domain: &String| Destination::new(domain, None).is_ok_and(|it| it.host() == domain);
-    // One label that is too long for DNS would make systemd-resolved refuse all domains.
-    capture.domains.retain(|domain| is_name(domain) && domain.split('.').all(|label| (1..64).contains(&label.len())));
+    capture.domains.retain(|domain| is_domain(domain));
     capture.subnets.retain(|subnet| subnet.prefix_len() >= MIN_PREFIX_LENGTH && *subnet == subnet.trunc());
     capture.flows.retain(|&(port, remote)| ![port, remote.port()].contains(&0));
     match capture.domains.len() {

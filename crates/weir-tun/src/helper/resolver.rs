@@ -1,128 +1,200 @@
-//! Points the system's resolver at the helper, in ways that leave it working after any crash.
+//! Points the system's resolver at the helper.
 //!
-//! systemd-resolved forgets a link's settings with the link. Without it, the first server of `/etc/resolv.conf` is a
-//! loopback address, whose closed port makes every resolver turn to the next server at once.
+//! The C library uses the first three servers of `/etc/resolv.conf`, and turns to the next after any failure. So all three
+//! are the helper's, each forwarding to one of the computer's own servers, and no failure sends a service's name there.
 
 use std::{
-    collections::BTreeSet,
-    fs::{self, OpenOptions},
-    io::{self, Write},
+    fs::{self, File},
+    io,
     net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs},
-    os::unix::fs::MetadataExt,
+    path::Path,
 };
 
-use super::{DEVICE_NAME, program::run_program};
-use crate::dns::DNS_PORT;
+use rustix::fs::inotify::{self, CreateFlags, WatchFlags};
+use tokio::io::{Interest, unix::AsyncFd};
 
-pub const LOOPBACK_SERVER: Ipv4Addr = Ipv4Addr::new(127, 119, 101, 53);
+use super::{
+    resolved::{RESOLVED_DIRECTORY, RESOLVED_STUB, ResolvedState},
+    shared_file::{WriterPolicy, edit_file, read_text},
+};
+use crate::{
+    device::watch_descriptor,
+    dns::{
+        DNS_PORT,
+        router::{LOOPBACK_SERVERS, Upstreams},
+    },
+    protocol::Capture,
+};
+
+/// Fills the list of three servers. A route refuses it, so a resolver skips it at once.
+pub const PLACEHOLDER_SERVER: Ipv4Addr = Ipv4Addr::new(127, 119, 101, 57);
 const RESOLV_CONF: &str = "/etc/resolv.conf";
-const RESOLVED_STUB: Ipv4Addr = Ipv4Addr::new(127, 0, 0, 53);
-/// systemd-resolved lists its own servers here.
-const RESOLVED_UPLINK_FILE: &str = "/run/systemd/resolve/resolv.conf";
-/// Each process of systemd-resolved creates it anew.
-const RESOLVED_SOCKET: &str = "/run/systemd/resolve/io.systemd.Resolve";
+const SERVERS_MARK: &str =
+    "# Weir has added the next three lines. It removes them when it stops, and so does `weir tun restore`.";
+/// The marks of release 0.3.0, which also edited `options`.
 const ADDED_MARK: &str = "# Weir has added the next line, and removes it when it stops.";
 const DISABLED_MARK: &str = "# Disabled by Weir: ";
 
-#[derive(Debug, Clone, Default, PartialEq, Eq)]
+/// How the computer would resolve names without Weir.
+#[derive(Debug, Default)]
 pub struct ResolverState {
-    /// Identifies the process of systemd-resolved, if programs use that.
-    resolved_process: Option<(u64, i64, i64)>,
-    /// The text of `/etc/resolv.conf`.
-    text: String,
-    /// The servers that the computer would use without Weir.
-    pub servers: Vec<SocketAddr>,
+    /// Those of `/etc/resolv.conf`.
+    file_servers: Vec<SocketAddr>,
+    search_domains: Vec<String>,
+    /// Set if programs use systemd-resolved.
+    pub resolved: Option<io::Result<ResolvedState>>,
+    /// The C library asks systemd-resolved before it reads `/etc/resolv.conf`.
+    has_resolve_module: bool,
 }
 
 impl ResolverState {
-    pub fn read(device_server: IpAddr) -> Self {
-        let text = fs::read_to_string(RESOLV_CONF).unwrap_or_default();
-        let mut servers = list_servers(&remove_edits(&text));
-        let has_stub = servers.iter().any(|server| server.ip() == RESOLVED_STUB);
-        let resolved_socket = fs::metadata(RESOLVED_SOCKET).ok().filter(|_| has_stub);
-        if resolved_socket.is_some() {
-            servers = list_servers(&fs::read_to_string(RESOLVED_UPLINK_FILE).unwrap_or_default());
+    pub async fn read(device_server: IpAddr) -> Self {
+        let read_file = |path: &str| read_text(path.as_ref()).unwrap_or_default();
+        let mut state = Self::parse(&read_file(RESOLV_CONF), &read_file("/proc/sys/kernel/hostname"));
+        state.has_resolve_module = read_file("/etc/nsswitch.conf").lines().any(|line| {
+            line.strip_prefix("hosts:").is_some_and(|it| it.split_ascii_whitespace().any(|word| word == "resolve"))
+        });
+        let has_stub = state.file_servers.iter().any(|server| server.ip() == RESOLVED_STUB);
+        if (has_stub || state.has_resolve_module) && ResolvedState::is_running().await {
+            state.resolved = Some(ResolvedState::read(device_server).await);
         }
-        servers.retain(|server| ![device_server, LOOPBACK_SERVER.into()].contains(&server.ip()));
-        Self { resolved_process: resolved_socket.map(|it| (it.ino(), it.ctime(), it.ctime_nsec())), text, servers }
+        state
     }
 
-    /// Sends at least `domains` to the helper.
-    pub async fn route_domains(&self, device_server: IpAddr, domains: &BTreeSet<String>) -> io::Result<()> {
-        if self.resolved_process.is_none() {
-            return replace_file(&self.text, &add_edits(&remove_edits(&self.text)));
+    /// `text` is that of `/etc/resolv.conf`.
+    pub fn parse(text: &str, host_name: &str) -> Self {
+        let text = remove_edits(text);
+        let find_domains = |line: &str| {
+            let domains = line.strip_prefix("search").or(line.strip_prefix("domain"))?;
+            Some(domains.split_ascii_whitespace().map(|it| it.trim_matches('.').to_ascii_lowercase()).collect())
+        };
+        let own_domain = || Vec::from_iter(host_name.trim().split_once('.').map(|(_, it)| it.to_ascii_lowercase()));
+        let mut search_domains: Vec<_> = text.lines().rev().find_map(find_domains).unwrap_or_else(own_domain);
+        search_domains.retain(|domain| !domain.is_empty());
+        Self { file_servers: list_servers(&text), search_domains, ..Self::default() }
+    }
+
+    fn get_resolved(&self) -> Option<&ResolvedState> {
+        self.resolved.as_ref()?.as_ref().ok()
+    }
+
+    /// Returns the domain of another link that systemd-resolved would prefer for a name of `capture`.
+    fn find_conflict(&self, capture: Option<&Capture>) -> Option<String> {
+        self.get_resolved()?.find_conflict(capture?)
+    }
+
+    /// Whether the helper's servers are needed in `/etc/resolv.conf`.
+    fn needs_edits(&self, capture: Option<&Capture>) -> bool {
+        let has_only_stub = self.file_servers.iter().all(|server| server.ip() == RESOLVED_STUB);
+        !has_only_stub || self.find_conflict(capture).is_some()
+    }
+
+    /// Returns the computer's servers, from those of the file on, and how queries are forwarded to them.
+    pub fn get_upstreams(&self, capture: Option<&Capture>) -> (Vec<SocketAddr>, Upstreams) {
+        let scopes = self.resolved.as_ref().map(|_| self.get_resolved().map_or(Vec::new(), |it| it.scopes.clone()));
+        let file_servers = self.file_servers.iter().filter(|_| scopes.is_none() || self.needs_edits(capture));
+        let servers = file_servers.chain(scopes.iter().flatten().flat_map(|scope| &scope.servers)).copied().collect();
+        (servers, Upstreams { search_domains: self.search_domains.clone(), scopes })
+    }
+
+    /// Sends the names of `capture` to the helper.
+    pub async fn route_domains(&self, device_server: IpAddr, capture: &Capture) -> io::Result<()> {
+        // Another program serves the stub's address if systemd-resolved has never run.
+        let has_resolved = self.resolved.is_some() || Path::new(RESOLVED_DIRECTORY).exists();
+        let edit_result = match !has_resolved || self.needs_edits(Some(capture)) {
+            true => replace_file(WriterPolicy::Fail, |text| add_edits(&remove_edits(text))).await,
+            false => restore_resolver().await,
+        };
+        match &self.resolved {
+            Some(Ok(resolved)) => resolved.configure_link(device_server, capture, &self.search_domains).await?,
+            Some(Err(error)) => return Err(io::Error::other(error.to_string())),
+            None if has_resolved && !self.needs_edits(Some(capture)) => {
+                return Err(io::Error::other(format!("{RESOLV_CONF} names systemd-resolved, which is not running")));
+            }
+            None => {}
         }
-        restore_resolver()?;
-        let (server, domains) = (device_server.to_string(), domains.iter().map(|domain| format!("~{domain}")));
-        let settings = [
-            ("default-route", vec!["no".into()]),
-            ("dnssec", vec!["no".into()]),
-            ("dnsovertls", vec!["no".into()]),
-            ("domain", domains.collect()),
-            ("dns", vec![server]),
-        ];
-        for (key, values) in settings {
-            let arguments: Vec<_> = [key, DEVICE_NAME].into_iter().chain(values.iter().map(String::as_str)).collect();
-            run_program("resolvectl", &arguments, "").await?;
+        match self.find_conflict(Some(capture)).filter(|_| self.has_resolve_module) {
+            Some(domain) => Err(io::Error::other(format!(
+                "systemd-resolved asks another link for services' names in {domain}; remove that domain from the link, \
+                 or `resolve` from /etc/nsswitch.conf"
+            ))),
+            None => edit_result,
         }
-        Ok(())
     }
 }
 
 /// Removes Weir's lines from `/etc/resolv.conf`, if it has any.
-pub fn restore_resolver() -> io::Result<()> {
-    let text = fs::read_to_string(RESOLV_CONF).unwrap_or_default();
-    replace_file(&text, &remove_edits(&text))
+pub async fn restore_resolver() -> io::Result<()> {
+    replace_file(WriterPolicy::Overwrite, remove_edits).await
 }
 
-/// The file is often a symbolic link or a mount point, so it is written in place, and is at no moment empty.
-fn replace_file(previous_text: &str, text: &str) -> io::Result<()> {
-    let write = || {
-        let mut file = OpenOptions::new().create(true).write(true).truncate(false).open(RESOLV_CONF)?;
-        if fs::read(RESOLV_CONF)? != previous_text.as_bytes() {
-            return Err(io::Error::other("it has just changed, or is not UTF-8"));
-        }
-        file.write_all(format!("{text:\n<0$}", previous_text.len()).as_bytes())?;
-        file.set_len(text.len() as u64)
-    };
-    let result = if text == previous_text { Ok(()) } else { write() };
+async fn replace_file(policy: WriterPolicy, edit: impl Fn(&str) -> String) -> io::Result<()> {
+    let result = edit_file(RESOLV_CONF.as_ref(), policy, edit).await;
     result.map_err(|error| io::Error::other(format!("cannot write {RESOLV_CONF}: {error}")))
 }
 
+pub fn is_own_server(address: IpAddr) -> bool {
+    LOOPBACK_SERVERS.into_iter().chain([PLACEHOLDER_SERVER]).any(|server| address == server)
+}
+
+/// A file without any means 127.0.0.1.
 fn list_servers(text: &str) -> Vec<SocketAddr> {
     let parse_line = |line: &str| {
-        let host = line.strip_prefix("nameserver")?.split_whitespace().next()?;
+        let host = line.strip_prefix("nameserver")?.split_ascii_whitespace().next()?;
         // Only the C library parses the name of an IPv6 scope.
         host.split('%').next()?.parse::<IpAddr>().ok()?;
         (host, DNS_PORT).to_socket_addrs().ok()?.next()
     };
-    text.lines().filter_map(parse_line).collect()
+    let servers: Vec<_> = text.lines().filter_map(parse_line).collect();
+    if servers.is_empty() { vec![(Ipv4Addr::LOCALHOST, DNS_PORT).into()] } else { servers }
 }
 
-/// The option `rotate` would send some of the network's names to other servers.
 fn add_edits(text: &str) -> String {
-    let mut edited = format!("{ADDED_MARK}\nnameserver {LOOPBACK_SERVER}\n");
-    for line in text.split_inclusive('\n') {
-        if line.starts_with("options") && line.split_whitespace().any(|word| word == "rotate") {
-            let options: Vec<_> = line.split_whitespace().filter(|&word| word != "rotate").collect();
-            edited += &format!("{ADDED_MARK}\n{}\n{DISABLED_MARK}", options.join(" "));
-        }
-        edited += line;
-    }
-    edited
+    let [first, second, _] = LOOPBACK_SERVERS;
+    // glibc gives the second of three servers less time than the second of two, and the third more.
+    let servers = match list_servers(text).len() {
+        1 => [first, PLACEHOLDER_SERVER, PLACEHOLDER_SERVER],
+        2 => [first, PLACEHOLDER_SERVER, second],
+        _ => LOOPBACK_SERVERS,
+    };
+    format!("{SERVERS_MARK}\n{}{text}", servers.map(|server| format!("nameserver {server}\n")).concat())
 }
 
 fn remove_edits(text: &str) -> String {
     let (mut lines, mut original) = (text.split_inclusive('\n').peekable(), String::new());
-    let own_server = format!("nameserver {LOOPBACK_SERVER}");
     while let Some(line) = lines.next() {
+        let server = line.strip_prefix("nameserver ").and_then(|address| address.trim_end().parse().ok());
         if line.trim_end() == ADDED_MARK {
             lines.next_if(|line| line.starts_with("options"));
-        } else if line.trim_end() != own_server {
+        } else if line.trim_end() != SERVERS_MARK && !server.is_some_and(is_own_server) {
             original += line.strip_prefix(DISABLED_MARK).unwrap_or(line);
         }
     }
     original
+}
+
+/// Tells when `/etc/resolv.conf` or the state of systemd-resolved may have changed.
+pub struct ResolverMonitor(AsyncFd<File>);
+
+impl ResolverMonitor {
+    pub fn open() -> io::Result<Self> {
+        Ok(Self(watch_descriptor(inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK)?)?))
+    }
+
+    /// Watches the paths that exist now. Call it before each read of the state.
+    pub fn add_watches(&self) {
+        let (target, directory) = (fs::canonicalize(RESOLV_CONF).unwrap_or_default(), Path::new(RESOLVED_DIRECTORY));
+        let flags = WatchFlags::CLOSE_WRITE | WatchFlags::MOVED_TO | WatchFlags::CREATE | WatchFlags::DELETE;
+        let link_directory = directory.join("netif");
+        for path in [Path::new("/etc"), &target, directory, &link_directory].into_iter().chain(target.parent()) {
+            let _ = inotify::add_watch(self.0.get_ref(), path, flags);
+        }
+    }
+
+    pub async fn wait_for_change(&self) {
+        let read_events = |mut file: &File| io::Read::read(&mut file, &mut [0; 16 << 10]);
+        let _ = self.0.async_io(Interest::READABLE, read_events).await;
+    }
 }
 
 #[cfg(test)]
@@ -130,13 +202,24 @@ mod tests {
     use super::*;
 
     #[test]
-    fn edits_keep_every_server_and_can_be_undone() {
-        for text in ["", "nameserver 10.0.0.1", "# a\r\nsearch x\noptions rotate ndots:2\nnameserver\tfd00::1 # b\n"] {
-            let edited = add_edits(text);
-            assert_eq!(list_servers(&edited), [vec![(LOOPBACK_SERVER, DNS_PORT).into()], list_servers(text)].concat());
-            assert!(!edited.lines().any(|line| line.starts_with("options") && line.contains("rotate")), "{edited}");
-            assert_eq!(edited.contains("\noptions ndots:2\n"), text.contains("ndots"));
+    fn edits_fill_the_first_three_servers_and_can_be_undone() {
+        let servers = "nameserver 10.0.0.1\n";
+        let texts = ["", "nameserver 10.0.0.1", "# \u{e9}\r\nsearch x\noptions rotate\nnameserver\tfd00::1 # b\n"];
+        for text in texts.map(String::from).into_iter().chain((2..5).map(|count| servers.repeat(count))) {
+            let edited = add_edits(&text);
+            let added: Vec<_> = list_servers(&edited)[..3].iter().map(SocketAddr::ip).collect();
+            let forwarders: Vec<_> = added.into_iter().filter(|&it| it != PLACEHOLDER_SERVER).collect();
+            assert_eq!(forwarders, LOOPBACK_SERVERS[..list_servers(&text).len().min(3)]);
+            assert!(edited.ends_with(&text));
             assert_eq!(remove_edits(&edited), text);
         }
+    }
+
+    #[test]
+    fn edits_of_the_previous_release_are_removed() {
+        let edited = format!(
+            "{ADDED_MARK}\nnameserver 127.119.101.53\n{ADDED_MARK}\noptions ndots:2\n{DISABLED_MARK}options rotate ndots:2\n"
+        );
+        assert_eq!(remove_edits(&edited), "options rotate ndots:2\n");
     }
 }

@@ -18,6 +18,7 @@ use tokio::io::unix::AsyncFd;
 use super::{
     DEVICE_NAME,
     program::run_program,
+    resolver::PLACEHOLDER_SERVER,
     settings::{DEVICE_TABLE, LOCAL_TABLE, MAIN_TABLE, METRIC, Setting, UNREACHABLE_METRIC, parse_value},
 };
 use crate::{Pool, device::watch_descriptor, pool::Side};
@@ -161,6 +162,9 @@ impl RouteTable {
         // They apply while the device is down, and between two clients.
         let pool_routes = self.plan_routes(pool, &BTreeSet::new(), &request.excluded_addresses);
         settings.extend(pool_routes.into_iter().map(|subnet| Setting::UnreachableRoute { table: MAIN_TABLE, subnet }));
+        // Another server may listen on all addresses.
+        settings
+            .insert(Setting::UnreachableRoute { table: LOCAL_TABLE, subnet: IpAddr::from(PLACEHOLDER_SERVER).into() });
         // An unconnected socket has no source address, so its flow needs a rule once its destination has no route.
         let flows = request.flows.iter().filter(|(_, remote)| !routes.iter().any(|it| it.contains(&remote.ip())));
         settings.extend(flows.map(|&(port, remote)| Setting::FlowRule { priority, port, remote }));

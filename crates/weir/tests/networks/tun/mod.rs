@@ -5,6 +5,7 @@ mod flows;
 mod measurements;
 mod names;
 mod programs;
+mod resolvers;
 mod routes;
 
 use std::{

@@ -4,7 +4,7 @@ use std::net::UdpSocket;
 
 use super::*;
 
-fn is_synthetic(address: Option<IpAddr>) -> bool {
+pub fn is_synthetic(address: Option<IpAddr>) -> bool {
     address.is_some_and(|address| address.to_string().starts_with("198.19."))
 }
 
@@ -78,7 +78,7 @@ fn stopped_client_does_not_hold_public_names() {
     socket.connect("127.119.101.53:53").and_then(|()| socket.set_read_timeout(Some(TIMEOUT))).unwrap();
     let send_query =
         |name: &[u8]| socket.send(&[b"\0\x07\x01\0\0\x01\0\0\0\0\0\0", name, b"\x07example\0\0\x01\0\x01"].concat());
-    for name in [&b"\x05hotel"[..], b"\x03www\x04corp", b"\x05plant"].repeat(4) {
+    for name in [&b"\x05hotel"[..], b"\x03www\x04corp", b"\x05plant"].repeat(16) {
         // In all, more queries for the network's names than the server has tasks.
         (0..50).try_for_each(|_| send_query(b"\x03app\x04corp").map(drop)).unwrap();
         let mut reply = [0; 512];

@@ -1,0 +1,183 @@
+//! Only Weir answers a service's name, and every other name gets the answer that it gets without the device.
+
+use std::{
+    sync::{Arc, Mutex},
+    thread,
+    time::Duration,
+};
+
+use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+
+use super::{names::is_synthetic, *};
+
+const OTHER_NAMES: [&str; 5] = ["www.example", "printer", "www.corp.example", "www.app.corp.example", "plant.example"];
+const SERVICE_NAMES: [&str; 3] = ["app.corp.example", "app.weir", "a.york.plant.example"];
+
+type QueryLog = Arc<Mutex<Vec<String>>>;
+
+/// Starts a server at each of `addresses`, whose last byte selects its behavior and is that of its answers.
+fn start_name_servers(client: &HostedNode, addresses: &[&str]) -> QueryLog {
+    let log = QueryLog::default();
+    for address in addresses {
+        let (log, index) = (log.clone(), address.parse::<std::net::Ipv4Addr>().unwrap().octets()[3]);
+        crate::targets::serve_dns(client, address, move |name, is_ipv4| {
+            let text = name[1..].iter().map(|&byte| if byte < b'-' { '.' } else { byte.into() });
+            log.lock().unwrap().push(text.collect());
+            thread::sleep(Duration::from_millis(if index == 2 { 700 } else { 0 }));
+            Some(match index {
+                3 => (3, Vec::new()),
+                4 => (2, Vec::new()),
+                5 => (5, Vec::new()),
+                _ => (0, if is_ipv4 { vec![192, 0, name.len() as u8, index] } else { Vec::new() }),
+            })
+        });
+    }
+    log
+}
+
+#[track_caller]
+fn assert_no_service_name(log: &QueryLog, layout: &str) {
+    let is_service = |name: &&String| SERVICE_NAMES.iter().chain(&["absent.weir"]).any(|it| name.starts_with(it));
+    assert_eq!(log.lock().unwrap().iter().find(is_service), None, "{layout}");
+}
+
+fn resolve_other_names(client: &HostedNode) -> [Option<IpAddr>; OTHER_NAMES.len()] {
+    thread::scope(|scope| {
+        OTHER_NAMES.map(|name| scope.spawn(|| resolve_name(client, name))).map(|it| it.join().unwrap())
+    })
+}
+
+fn read_resolv_conf(client: &HostedNode) -> Vec<u8> {
+    client.host.run(|| fs::read("/etc/resolv.conf").unwrap())
+}
+
+fn write_resolv_conf(client: &HostedNode, bytes: &[u8]) {
+    client.host.run(|| fs::write("/etc/resolv.conf", bytes).unwrap());
+}
+
+#[test]
+fn random_resolv_conf_gives_other_names_the_same_answers() {
+    require_lab!();
+    let (deployment, client) = start_site();
+    add_site_hosts(&deployment, &[(SERVICE_NAMES[2], "10.20.0.2")]);
+    // 127.0.0.6 has no server.
+    let log = start_name_servers(&client, &["127.0.0.1", "127.0.0.2", "127.0.0.3", "127.0.0.4", "127.0.0.5"]);
+    let mut random = StdRng::seed_from_u64(49);
+    let create_layout = |index: usize| {
+        let servers = (0..index % 5).map(|_| format!("nameserver 127.0.0.{}\n", random.random_range(1..=6)));
+        let servers: String = servers.collect();
+        let options = ["", "search hotel.example\n", "domain a.example\nsearch b.example c.example\noptions ndots:4\n"];
+        [b"# r\xe9seau\n", servers.as_bytes(), options.choose(&mut random).unwrap().as_bytes()].concat()
+    };
+    let layouts = Vec::from_iter((0..20).map(create_layout));
+    let expected = Vec::from_iter(layouts.iter().map(|layout| {
+        write_resolv_conf(&client, layout);
+        resolve_other_names(&client)
+    }));
+    let mut helper = start_helper(&client);
+    for (layout, expected) in layouts.iter().zip(expected) {
+        let text = String::from_utf8_lossy(layout);
+        write_resolv_conf(&client, layout);
+        wait_until("the helper has edited the file", || read_resolv_conf(&client).len() > layout.len());
+        // The client also answers, and learns of the servers from the helper.
+        wait_until(&format!("other names give {expected:?} with {text}"), || resolve_other_names(&client) == expected);
+        assert_eq!(resolve_other_names(&client), expected, "{text}");
+        assert!(SERVICE_NAMES.iter().all(|name| is_synthetic(resolve_name(&client, name))), "{text}");
+        assert_eq!(resolve_name(&client, "absent.weir"), None, "{text}");
+        assert_no_service_name(&log, &text);
+    }
+    helper.send_signal(Signal::KILL);
+    wait_until("the file is as it was", || Some(&read_resolv_conf(&client)) == layouts.last());
+}
+
+#[test]
+fn domains_of_other_links_take_no_service_and_keep_their_own_names() {
+    require_lab!();
+    let (deployment, client) = start_site();
+    add_site_hosts(&deployment, &[(SERVICE_NAMES[2], "10.20.0.2")]);
+    let _bus = prepare_resolved(&client);
+    let _resolved = start_resolved(&client);
+    let run_script = |script: &str| read_output(client.host.command("sh").args(["-ec", script]));
+    run_script(
+        "ip link add vpn0 type veth peer name vpn1; ip link set vpn1 up; ip link set vpn0 up
+         ip address add 10.77.0.7/24 dev vpn0; resolvectl dns vpn0 10.77.0.7; resolvectl default-route vpn0 no",
+    );
+    let log = start_name_servers(&client, &["127.0.0.1", "10.77.0.7"]);
+    let domains = ["example", "corp.example", ".", "plant.example", "york.plant.example", "app.corp.example", "other"];
+    let expected = domains.map(|domain| {
+        run_script(&format!("resolvectl domain vpn0 '~{domain}'"));
+        resolve_other_names(&client)
+    });
+    let _helper = start_helper(&client);
+    for (domain, expected) in domains.into_iter().zip(expected) {
+        run_script(&format!("resolvectl domain vpn0 '~{domain}'; resolvectl revert weir0"));
+        wait_until("the device has its server again", || run_script("resolvectl dns weir0").contains("198.19.0.1"));
+        let is_contested = domain.contains("plant") || domain.starts_with("app");
+        wait_until("the file has the helper's servers only for a contested domain", || {
+            read_resolv_conf(&client).starts_with(b"# Weir") == is_contested
+        });
+        wait_until(&format!("other names give {expected:?} with {domain}"), || {
+            resolve_other_names(&client) == expected
+        });
+        assert!(SERVICE_NAMES.iter().all(|name| is_synthetic(resolve_name(&client, name))), "{domain}");
+        assert_no_service_name(&log, domain);
+    }
+}
+
+#[test]
+fn failed_lookup_of_a_service_reaches_no_other_server() {
+    require_lab!();
+    let (deployment, client) = start_site();
+    let log = start_name_servers(&client, &["127.0.0.1", "127.0.0.7"]);
+    write_resolv_conf(
+        &client,
+        b"nameserver 127.0.0.1\nnameserver 127.0.0.7\nsearch hotel.example\noptions timeout:1 attempts:1 rotate\n",
+    );
+    let _helper = start_helper(&client);
+    client.pause();
+    assert_eq!(resolve_name(&client, "app.corp.example"), None);
+    client.send_signal(Signal::CONT);
+    assert_no_service_name(&log, "a stopped client");
+
+    deployment.relays.iter().for_each(|relay| relay.pause());
+    let socket = client.host.run(|| std::net::UdpSocket::bind("127.0.0.1:0").unwrap());
+    socket.connect("127.119.101.53:53").and_then(|()| socket.set_read_timeout(Some(TIMEOUT))).unwrap();
+    socket.send(b"\0\x07\x01\0\0\x01\0\0\0\0\0\0\x03new\x04weir\0\0\x01\0\x01").unwrap();
+    let mut reply = [0; 512];
+    socket.recv(&mut reply).unwrap();
+    assert_eq!(reply[3] & 15, 2, "a name that may be new gets SERVFAIL during an outage");
+}
+
+#[test]
+fn idle_helper_removes_its_lines_from_a_restored_copy() {
+    require_lab!();
+    let (_deployment, client) = start_site();
+    let (original, _helper) = (read_resolv_conf(&client), start_helper(&client));
+    let copy = read_resolv_conf(&client);
+    client.kill();
+    wait_until("the file is as it was", || read_resolv_conf(&client) == original);
+    write_resolv_conf(&client, &copy);
+    wait_until("the copy has no line of the helper", || read_resolv_conf(&client) == original);
+}
+
+#[test]
+fn large_answer_is_truncated_only_if_weir_has_the_tcp_port() {
+    require_lab!();
+    let (deployment, client) = start_site();
+    crate::targets::serve_dns(&deployment.connector, "127.0.0.1", |_, _| {
+        Some((0, [&[254][..], &[b'x'; 254]].concat()))
+    });
+    let labels = [[&[58][..], &[b'a'; 58]].concat().repeat(4), b"\x05plant\x07example\0".into()].concat();
+    let query = [b"\0\x07\x01\0\0\x01\0\0\0\0\0\0", &labels[..], b"\0\x10\0\x01"].concat();
+    // The flag of truncation, and the response code.
+    for (has_other_server, expected) in [(false, (2, 0)), (true, (0, 2))] {
+        let _listener = has_other_server.then(|| listen_on_all_addresses(&client.host, 53));
+        let (helper, mut reply) = (start_helper(&client), [0; 512]);
+        let socket = client.host.run(|| std::net::UdpSocket::bind("127.0.0.1:0").unwrap());
+        socket.connect("127.119.101.53:53").and_then(|()| socket.set_read_timeout(Some(TIMEOUT))).unwrap();
+        socket.send(&query).and_then(|_| socket.recv(&mut reply)).unwrap();
+        assert_eq!((reply[2] & 2, reply[3] & 15), expected);
+        drop(helper);
+        wait_until("the client has no device", || client.read_metric("weir_client_tun_active") == 0.0);
+    }
+}

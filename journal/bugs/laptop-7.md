@@ -1,0 +1,15 @@
+# laptop-7: after a fault, the access network answers for a service's name
+
+Status: fixed
+
+Found by a model tester.
+
+**How it showed.** With the connector down, a full disk, a stopped client or a newly replaced resolv.conf, programs got the access network's records.
+
+**Cause.** The helper was only the first server, so SERVFAIL or silence sent the C library to the next. The file was polled once a second.
+
+**Fix.** All three servers that the C library uses are the helper's, a service's name with a search domain is denied, and inotify wakes the helper. [tun-dns.md](../tun-dns.md) has the options.
+
+**Cost.** After a crash, no name resolves until the file is restored, which a child process does at once.
+
+**Test.** `failed_lookup_of_a_service_reaches_no_other_server` in `networks::tun::resolvers`.
