@@ -87,6 +87,8 @@ pub(crate) struct Marks {
     pub incomplete_at: UnixSeconds,
     pub import: Import,
     pub removals: Removals,
+    /// The console's logouts so far. Stored sessions with a lower count come from a backup.
+    pub logout_count: u64,
 }
 
 /// The technicians from whom SCIM has taken access in the current period.

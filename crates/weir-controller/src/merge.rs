@@ -46,6 +46,7 @@ impl Transaction<'_> {
         self.contents.restamp_differences(other.contents);
 
         self.marks.topology_version = marks.topology_version.max(head.marks.topology_version);
+        self.marks.logout_count = marks.logout_count.max(head.marks.logout_count);
         self.marks.staff_version = marks.staff_version.max(head.marks.staff_version);
         // The first import has fixed the expiries of the earlier release's admins.
         if head.marks.import.version > 0 && !(1..=head.marks.import.version).contains(&marks.import.version) {

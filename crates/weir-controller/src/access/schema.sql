@@ -72,3 +72,9 @@ CREATE TABLE IF NOT EXISTS console_sessions (
     id TEXT NOT NULL PRIMARY KEY,
     expires_at BIGINT NOT NULL
 );
+
+-- One row, with the number of logouts that `console_sessions` reflects.
+CREATE TABLE IF NOT EXISTS console_logouts (
+    id BIGINT NOT NULL PRIMARY KEY,
+    logout_count BIGINT NOT NULL
+);

@@ -313,3 +313,28 @@ async fn pages_of_a_search_have_each_row_once_on_postgresql() {
     let database = PostgreSql::start(reserve_address());
     check_searches(Some(database.get_url())).await;
 }
+
+async fn log_out(client: &ConsoleClient) {
+    assert_eq!(client.send_request("POST /console/logout", "", &fetch_form_key(client).await).await.status, 303);
+}
+
+#[tokio::test]
+async fn restored_backup_does_not_revive_a_session_that_has_logged_out() {
+    let database = PostgreSql::start(reserve_address());
+    let mut network = start_network(Some(database.get_url())).await;
+    let (address, token) = (network.config.console_listen.unwrap(), add_token(&network, "auditor").await);
+    log_out(&ConsoleClient::log_in(address, &token).await).await;
+    let client = ConsoleClient::log_in(address, &token).await;
+    database.save_dump();
+    log_out(&client).await;
+    network.wait_for_own_copy().await;
+    network.stop_replica(0).await;
+    database.restore_dump();
+    network.start_without_relays().await;
+    assert_eq!(client.fetch_page("").await.status, 401);
+    let (second, third) = (ConsoleClient::log_in(address, &token).await, ConsoleClient::log_in(address, &token).await);
+    log_out(&second).await;
+    for (client, expected) in [(client, 401), (second, 401), (third, 200)] {
+        assert_eq!(client.fetch_page("").await.status, expected);
+    }
+}

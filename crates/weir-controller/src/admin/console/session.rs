@@ -1,7 +1,8 @@
 //! Login sessions. The cookie holds the hash of the token's secret and a nonce, and the database the cookie's hash.
 //!
 //! So every replica accepts a session, a logout or the token's revocation ends it, the cookie is no API token, and
-//! access to the database cannot create one.
+//! access to the database cannot create one. The log counts the logouts, and a restored backup that lacks one has no
+//! valid session.
 
 use std::time::Duration;
 
@@ -11,6 +12,7 @@ use aws_lc_rs::{
 };
 use data_encoding::BASE64URL_NOPAD;
 use hyper::{HeaderMap, header::COOKIE};
+use sqlx::{AnyConnection, Connection};
 use weir_directory::{Name, decode, encode};
 use weir_enrollment::{api::Refusal, get_unix_seconds};
 
@@ -19,6 +21,7 @@ use crate::{
     account::AdminRole,
     admin::{api::AdminRequest, api_token::ApiToken, authorization::Principal},
     controller::{Controller, LOCAL_ACTOR},
+    database::{Query, get_unsigned},
     error::Error,
     transaction::{Transaction, WriteMode},
 };
@@ -88,16 +91,9 @@ impl Controller {
         self.check_api_token(&token).await?;
         let cookie = BASE64URL_NOPAD.encode(&encode(&(&token.name, token.secret_hash, rand::random::<[u8; 32]>())));
         let now = get_unix_seconds() as i64;
-        let _turn = self.access.write_lock.lock().await;
-        let mut connection = self.access.acquire_connection(&self.database).await?;
-        for query in [
-            sqlx::query("DELETE FROM console_sessions WHERE expires_at <= $1").bind(now),
-            sqlx::query("INSERT INTO console_sessions (id, expires_at) VALUES ($1, $2)")
-                .bind(transport.compute_session_id(&cookie))
-                .bind(now + SESSION_LIFETIME.as_secs() as i64),
-        ] {
-            self.access.track_failure(query.execute(&mut *connection).await.map_err(Error::from))?;
-        }
+        let query = sqlx::query("INSERT INTO console_sessions (id, expires_at) VALUES ($1, $2)");
+        let query = query.bind(transport.compute_session_id(&cookie)).bind(now + SESSION_LIFETIME.as_secs() as i64);
+        self.change_sessions(query, 0).await?;
         tracing::info!(event = "console_login", admin = %token.name);
         Ok(transport.format_cookie(&cookie, SESSION_LIFETIME))
     }
@@ -117,18 +113,54 @@ impl Controller {
             Err(Error::Refused(Refusal::InvalidToken | Refusal::TokenExpired)) => return Ok(None),
             result => result?,
         };
-        let query = sqlx::query("SELECT id FROM console_sessions WHERE id = $1 AND expires_at > $2");
+        let query = sqlx::query(
+            "SELECT id FROM console_sessions WHERE id = $1 AND expires_at > $2 \
+             AND (SELECT COALESCE(MAX(logout_count), 0) FROM console_logouts) >= $3",
+        );
+        let query = query.bind(&id).bind(get_unix_seconds() as i64).bind(self.get_snapshot().marks.logout_count as i64);
         let mut connection = self.access.acquire_connection(&self.database).await?;
-        let row = query.bind(&id).bind(get_unix_seconds() as i64).fetch_optional(&mut *connection).await;
+        let row = query.fetch_optional(&mut *connection).await;
         let row = self.access.track_failure(row.map_err(Error::from))?;
         Ok(row.map(|_| ConsoleSession { token, role, form_key: compute_hash("form", cookie), id }))
     }
 
     /// Returns the value of `Set-Cookie`.
     pub(super) async fn end_session(&self, session: &ConsoleSession, transport: Transport) -> Result<String, Error> {
+        let query = sqlx::query("DELETE FROM console_sessions WHERE id = $1").bind(&session.id);
+        let logout_count = self.change_sessions(query, 1).await?;
+        // The log follows the table, so that the other sessions stay valid in between.
+        let record_logout = |transaction: &mut Transaction<'_>| {
+            transaction.marks.logout_count = transaction.marks.logout_count.max(logout_count);
+            Ok(())
+        };
+        self.write(session.token.name.as_str(), WriteMode::Command, record_logout).await?;
+        Ok(transport.format_cookie("", Duration::ZERO))
+    }
+
+    /// Deletes the invalid sessions, and runs `query`. Returns the number of logouts, raised by `increment`.
+    async fn change_sessions(&self, query: Query<'_>, increment: i64) -> Result<u64, Error> {
+        let logged_count = self.get_snapshot().marks.logout_count as i64;
+        let change_tables = async |connection: &mut AnyConnection| {
+            let mut transaction = connection.begin().await?;
+            // The update changes nothing, and locks the row.
+            let statement = "INSERT INTO console_logouts VALUES (0, 0) ON CONFLICT (id) \
+                             DO UPDATE SET logout_count = console_logouts.logout_count RETURNING logout_count";
+            let row = sqlx::query(statement).fetch_one(&mut *transaction).await?;
+            let stored_count = get_unsigned(&row, "logout_count")? as i64;
+            let max_expiry = if stored_count < logged_count { i64::MAX } else { get_unix_seconds() as i64 };
+            let logout_count = stored_count.max(logged_count) + increment;
+            for query in [
+                sqlx::query("DELETE FROM console_sessions WHERE expires_at <= $1").bind(max_expiry),
+                sqlx::query("UPDATE console_logouts SET logout_count = $1").bind(logout_count),
+                query,
+            ] {
+                query.execute(&mut *transaction).await?;
+            }
+            transaction.commit().await?;
+            Ok(logout_count as u64)
+        };
         let _turn = self.access.write_lock.lock().await;
         let mut connection = self.access.acquire_connection(&self.database).await?;
-        sqlx::query("DELETE FROM console_sessions WHERE id = $1").bind(&session.id).execute(&mut *connection).await?;
-        Ok(transport.format_cookie("", Duration::ZERO))
+        self.access.track_failure(change_tables(&mut connection).await)
     }
 }
