@@ -6,16 +6,12 @@
 use std::{collections::HashMap, fmt};
 
 use crate::{
-    DOMAIN_SUFFIX, Destination, Directory, GroupId, HostEntry, HostPattern, Name, PortRange, Protocol, RecordType,
-    Service, format_port_ranges,
+    DOMAIN_SUFFIX, Destination, Directory, GroupId, HostEntry, HostPattern, Name, PortRange, RecordType, Service,
+    format_port_ranges,
 };
 
 /// SSH, Telnet, SMB, RTSP, RDP and VNC. Their connections are users' sessions, and no pool reuses them for later requests.
 const SESSION_PORTS: [u16; 6] = [22, 23, 445, 554, 3389, 5900];
-/// What ssh and an `http://` URL pass on when their user has named no port.
-const IMPLICIT_PORTS: [u16; 2] = [22, 80];
-/// A lower port is assigned to a protocol, so a request for another one means another protocol.
-const FIRST_USER_PORT: u16 = 1024;
 
 /// For each pattern, the services that list it, each with the ports of that entry.
 pub(crate) type HostIndex = HashMap<HostPattern, Vec<(Name, Vec<PortRange>)>>;
@@ -120,7 +116,7 @@ impl Directory {
                 entries.next().filter(|(first, _)| entries.all(|(service, _)| service == first))
             }),
         };
-        if selected.is_some() || named.is_some_and(|service| accepts_port(service, protocol, destination.port)) {
+        if selected.is_some() || named.is_some_and(|service| service.accepts_port(protocol, destination.port)) {
             return Ok(selected.map(|(service, _)| service));
         }
         let listed_ports: Vec<_> = self.match_host(host).flat_map(|(_, ports)| ports).copied().collect();
@@ -153,21 +149,13 @@ impl Directory {
     /// now means something else. A change of the service's own port does not count.
     pub fn is_stream_outdated(&self, destination: &Destination, service: &Name) -> bool {
         let Some(entry) = self.contents.services.get(service.as_str()) else { return true };
-        let mut ports = destination.port.into_iter().chain(entry.ports.is_empty().then_some(entry.port));
+        let port = destination.port.filter(|&port| port != 0).or(entry.ports.is_empty().then_some(entry.port));
         // An address does not move, so its removal withdraws the access.
-        let is_session = destination.get_address().is_none() && ports.any(|port| SESSION_PORTS.contains(&port));
+        let is_session = destination.get_address().is_none() && port.is_some_and(|port| SESSION_PORTS.contains(&port));
         let is_own_name = destination.to_service_name().as_ref() == Some(service)
             && !matches!(self.find_host(destination), Ok(Some(_)));
         !(entry.keep_streams.unwrap_or(is_session) || is_own_name || self.is_destination_of(destination, service))
     }
-}
-
-/// Whether a program that asks for `port` under the name of `service` means that service. 0 is no port.
-fn accepts_port(service: &Service, protocol: Protocol, port: Option<u16>) -> bool {
-    let Some(port) = port.filter(|&port| port != 0) else { return service.get_default_port(protocol).is_some() };
-    let is_implicit = IMPLICIT_PORTS.contains(&port) && service.ports.is_empty() && service.port >= FIRST_USER_PORT;
-    service.has_port(protocol, port)
-        || (protocol == Protocol::Tcp && (is_implicit || service.hosts.iter().any(|host| host.port == Some(port))))
 }
 
 #[cfg(test)]
@@ -224,7 +212,8 @@ mod tests {
             ("web:80", "web", true),
             ("removed:80", "web", true),
             ("removed:22", "web", false),
-            ("removed:2222", "shell", false),
+            ("removed", "shell", false),
+            ("removed:443", "shell", true),
         ] {
             let is_outdated = directory.is_stream_outdated(&destination.parse().unwrap(), &service.parse().unwrap());
             assert_eq!(is_outdated, expected, "{destination}");

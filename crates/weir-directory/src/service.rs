@@ -6,6 +6,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Destination, GroupId, HostEntry, HostPattern, Name, PortRange, Protocol};
 
+/// What ssh and an `http://` URL pass on when their user has named no port.
+const IMPLICIT_PORTS: [u16; 2] = [22, 80];
+/// A lower port is assigned to a protocol, so a request for another one means another protocol.
+const FIRST_USER_PORT: u16 = 1024;
+
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Service {
     pub site: Name,
@@ -80,10 +85,21 @@ impl Service {
         self.target.is_some() || self.hosts.iter().all(is_single)
     }
 
-    /// Whether `destination` is a name that leads to this service by a wildcard alone.
-    pub fn is_wildcard_match(&self, destination: &Destination) -> bool {
-        let entry = self.find_matching_entry(destination);
-        entry.is_some_and(|entry| matches!(entry.pattern, HostPattern::Suffix(_)))
+    /// Whether `destination` is a name that only its client has chosen: no entry of this service, which is called `name`,
+    /// has it, or only a wildcard.
+    pub fn is_name_unlisted(&self, name: &Name, destination: &Destination) -> bool {
+        match self.find_matching_entry(destination) {
+            Some(entry) => matches!(entry.pattern, HostPattern::Suffix(_)),
+            None => destination.get_address().is_none() && destination.to_service_name().as_ref() != Some(name),
+        }
+    }
+
+    /// Whether a program that asks for `port` under the service's own name means this service. 0 is no port.
+    pub(crate) fn accepts_port(&self, protocol: Protocol, port: Option<u16>) -> bool {
+        let Some(port) = port.filter(|&port| port != 0) else { return self.get_default_port(protocol).is_some() };
+        let is_implicit = IMPLICIT_PORTS.contains(&port) && self.ports.is_empty() && self.port >= FIRST_USER_PORT;
+        self.has_port(protocol, port)
+            || (protocol == Protocol::Tcp && (is_implicit || self.hosts.iter().any(|host| host.port == Some(port))))
     }
 
     /// Returns the most specific entry that has the host and the port of `destination`.
@@ -104,29 +120,43 @@ impl Service {
         self.hosts.iter().find(|entry| entry.pattern.get_single_host().is_some())
     }
 
-    /// Returns the host and port that a connector dials for `destination`, which must lead to this service. `target` is
-    /// the one in effect. `None` means that there is nothing to dial.
+    /// Returns the host and port that a connector dials for `destination`, or for `NAME.weir` without one. `name` is the
+    /// service's, and `target` the one in effect. `None` means that the destination leads to no host of this service.
     pub fn select_address(
         &self,
+        name: &Name,
         target: Option<&TargetAddress>,
         destination: Option<&Destination>,
     ) -> Option<TargetAddress> {
         let protocol = destination.map_or(Protocol::Tcp, |it| it.protocol);
         let requested_port = destination.and_then(|it| it.port).filter(|&port| port != 0);
-        let matched = destination.and_then(|it| self.find_matching_entry(it));
         let own_port = requested_port.filter(|&port| self.has_port(protocol, port));
+        let matched = destination.and_then(|it| self.find_matching_entry(it));
+        let is_own_name = |it: &Destination| it.to_service_name().as_ref() == Some(name);
+        if matched.is_none() && destination.is_some_and(|it| !is_own_name(it) || !self.accepts_port(protocol, it.port))
+        {
+            return None;
+        }
+        // Under the service's own name, a port that only an entry has means that entry.
+        let has_requested_port = |entry: &&HostEntry| entry.port.is_some() && entry.port == requested_port;
+        let port_entry = self.hosts.iter().find(has_requested_port).filter(|_| own_port.is_none());
+        let service_port = own_port.or(self.get_default_port(protocol));
         if let Some(target) = target {
-            let port = own_port.or(self.get_default_port(protocol)).unwrap_or(self.port);
-            let port = target.port.filter(|_| port == self.port).unwrap_or(port);
+            let port = match matched.or(port_entry).and_then(|entry| entry.port) {
+                Some(entry_port) => target.port.unwrap_or(entry_port),
+                None => {
+                    let port = service_port.unwrap_or(self.port);
+                    target.port.filter(|_| port == self.port).unwrap_or(port)
+                }
+            };
             return Some(TargetAddress { host: target.host.clone(), port: Some(port) });
         }
-        // Under the service's own name, a port selects among its single hosts.
         let is_selected =
             |entry: &&HostEntry| entry.pattern.get_single_host().is_some() && self.has_entry_port(entry, destination);
-        let entry = matched.or_else(|| self.hosts.iter().find(is_selected)).or_else(|| self.find_default_entry())?;
+        let entry = matched.or_else(|| self.hosts.iter().find(is_selected));
+        let entry = entry.or_else(|| self.find_default_entry().filter(|_| port_entry.is_none()))?;
         let host = if matched.is_some() { destination?.host().into() } else { entry.pattern.get_single_host()? };
-        let port = entry.port.filter(|_| protocol == Protocol::Tcp);
-        let port = if entry.port.is_some() { port } else { own_port.or(self.get_default_port(protocol)) };
+        let port = if entry.port.is_some() { entry.port.filter(|_| protocol == Protocol::Tcp) } else { service_port };
         Some(TargetAddress { host, port: Some(port?) })
     }
 }
@@ -154,6 +184,7 @@ mod tests {
             ..Service::new("york".parse().unwrap(), 21, Vec::new())
         };
         let target = TargetAddress { host: "fd00::1".into(), port: Some(8021) };
+        let name = "ftp".parse().unwrap();
         for (destination, expected, expected_with_target) in [
             ("a.corp:50001", "a.corp:50001", "[fd00::1]:50001"),
             ("10.9.8.7", "10.9.8.7:21", "[fd00::1]:8021"),
@@ -161,13 +192,17 @@ mod tests {
             ("old.example", "old.example:2121", "[fd00::1]:8021"),
             ("ftp.weir:2121", "old.example:2121", "[fd00::1]:8021"),
             ("ftp.weir:50099", "ftp.corp:50099", "[fd00::1]:50099"),
-            ("unlisted.example:23", "ftp.corp:21", "[fd00::1]:8021"),
         ] {
-            let select =
-                |target| service.select_address(target, Some(&destination.parse().unwrap())).unwrap().to_string();
+            let select = |target| {
+                service.select_address(&name, target, Some(&destination.parse().unwrap())).unwrap().to_string()
+            };
             assert_eq!([select(None), select(Some(&target))], [expected, expected_with_target], "{destination}");
         }
+        for destination in ["unlisted.example:21", "unlisted.example", "a.corp:23", "ftp.weir:23", "other.weir:21"] {
+            let select = |target| service.select_address(&name, target, Some(&destination.parse().unwrap()));
+            assert_eq!([select(None), select(Some(&target))], [None, None], "{destination}");
+        }
         let service = Service { hosts: vec!["*.corp".parse().unwrap()], ..service };
-        assert_eq!((service.select_address(None, None), service.has_default_host()), (None, false));
+        assert_eq!((service.select_address(&name, None, None), service.has_default_host()), (None, false));
     }
 }

@@ -1,8 +1,8 @@
-//! A connector's UDP socket for one flow. It is connected, so only the host and port that were authorized can answer.
+//! A connector's UDP socket for one flow. Only the host and port that were authorized can answer.
 
 use std::{
     cell::RefCell,
-    io::{self, Read},
+    io,
     net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
     sync::Arc,
     task::{Context, Poll},
@@ -22,7 +22,7 @@ const FIRST_USER_PORT: u16 = 1024;
 const MAX_RECEIVE_COUNT: usize = 64;
 
 thread_local! {
-    static RECEIVE_BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; u16::MAX.into()]);
+    static RECEIVE_BUFFER: RefCell<Vec<u8>> = RefCell::new(Vec::with_capacity(u16::MAX.into()));
 }
 
 /// The socket gets `source_port` if that is free, as behind most NATs. RTSP and SIP name that port in their messages.
@@ -50,7 +50,7 @@ pub fn open_service_socket(
 /// `socket` must be connected and non-blocking.
 pub(super) fn create_adapter(socket: std::net::UdpSocket) -> io::Result<(FlowAdapter, Addresses)> {
     let addresses = Addresses { local: socket.local_addr()?, peer: socket.peer_addr()? };
-    Ok((FlowAdapter::new(ServiceSocket::new(UdpSocket::from_std(socket)?)), addresses))
+    Ok((FlowAdapter::new(ServiceSocket::new(UdpSocket::from_std(socket)?, addresses.peer)), addresses))
 }
 
 struct ServiceSocket {
@@ -60,13 +60,19 @@ struct ServiceSocket {
 }
 
 impl ServiceSocket {
-    fn new(socket: UdpSocket) -> Self {
+    fn new(socket: UdpSocket, peer: SocketAddr) -> Self {
         let socket = Arc::new(socket);
-        let frames = futures_util::stream::unfold(socket.clone(), async |socket| {
+        let frames = futures_util::stream::unfold(socket.clone(), move |socket| async move {
             let receive_frame = || {
                 RECEIVE_BUFFER.with_borrow_mut(|buffer| {
-                    let size = (&*SockRef::from(&*socket)).read(buffer)?;
-                    Ok(FlowEvent::Datagram(&buffer[..size]).encode())
+                    buffer.clear();
+                    let (size, source) = SockRef::from(&*socket).recv_from(buffer.spare_capacity_mut())?;
+                    // SAFETY: `recv_from` has initialized `size` bytes.
+                    unsafe { buffer.set_len(size) };
+                    // The socket keeps what any host sent between its `bind` and its `connect`.
+                    let is_reply =
+                        source.as_socket().is_some_and(|it| (it.ip(), it.port()) == (peer.ip(), peer.port()));
+                    Ok(FlowEvent::Datagram(buffer).encode().filter(|_| is_reply))
                 })
             };
             let result = socket.async_io(Interest::READABLE | Interest::ERROR, receive_frame).await;
@@ -101,5 +107,22 @@ impl FlowSocket for ServiceSocket {
     #[cfg(target_os = "linux")]
     fn get_descriptor(&self) -> Option<std::os::fd::RawFd> {
         Some(std::os::fd::AsRawFd::as_raw_fd(&*self.socket))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn datagram_that_precedes_the_connect_is_delivered_only_from_the_peer() {
+        let [socket, peer, other] = [(); 3].map(|()| std::net::UdpSocket::bind("127.0.0.1:0").unwrap());
+        let [address, peer_address] = [&socket, &peer].map(|it| it.local_addr().unwrap());
+        other.send_to(b"foreign", address).unwrap();
+        socket.peek_from(&mut [0; 16]).unwrap();
+        socket.connect(peer_address).and_then(|()| socket.set_nonblocking(true)).unwrap();
+        peer.send_to(b"reply", address).unwrap();
+        let frames = ServiceSocket::new(UdpSocket::from_std(socket).unwrap(), peer_address).frames;
+        assert_eq!(frames.filter_map(std::future::ready).next().await, FlowEvent::Datagram(b"reply").encode());
     }
 }

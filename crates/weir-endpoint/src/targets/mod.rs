@@ -113,11 +113,6 @@ struct ServiceTarget {
 }
 
 impl ServiceTarget {
-    /// Whether the client, and not an operator, has chosen the name that is dialed. The policy then covers its address.
-    fn is_name_unlisted(&self, destination: Option<&Destination>) -> bool {
-        self.address.is_none() && destination.is_some_and(|it| self.entry.is_wildcard_match(it))
-    }
-
     /// Returns the address if it is the only one that the service has, so that one connect shows the service's health.
     fn get_only_address(&self) -> Option<&TargetAddress> {
         let has_one_port = self.address.is_some() || self.entry.hosts.len() == 1;
@@ -187,32 +182,26 @@ impl Targets {
             let resolver = if has_single_host { &self.resolver } else { &self.request_resolver };
             let dialer = Arc::new(TargetDialer::new(target, networks, resolver.clone()));
             let is_probed = has_single_host && entry.has_port(Protocol::Tcp, entry.port);
-            let probed_address = entry.select_address(address.as_ref(), None).filter(|_| is_probed);
+            let probed_address = entry.select_address(name, address.as_ref(), None).filter(|_| is_probed);
             Some((name.clone(), ServiceTarget { entry: entry.clone(), address, dialer, probed_address }))
         };
         let services: BTreeMap<_, _> = entries.iter().filter_map(create_target).collect();
         let limits = services.iter().map(|(name, it)| (name.clone(), it.dialer.target.limits)).collect();
         let mut table = self.table.write();
-        for (name, _) in services.iter().filter(|(_, target)| target.probed_address.is_none()) {
-            // No later probe would replace a failed one.
-            if table.services.get(name).is_some_and(|previous| previous.probed_address.is_some()) {
-                self.connector.set_service_health(name, true);
+        for (name, target) in &services {
+            // A result concerns the address that was probed.
+            if table.services.get(name).is_some_and(|previous| previous.probed_address != target.probed_address) {
+                self.connector.clear_service_health(name);
             }
         }
         *table = TargetTable::new(&self.runtime, services);
         self.connector.set_services(limits);
     }
 
-    /// Keeps the stream `key`, which is connected to `address`, under the policy for addresses if that covers it.
+    /// Keeps the stream `key`, which is connected to `address`, under the policy for addresses, unless its service has a target.
     pub fn watch_address(&self, now: Instant, session: &mut ConnectorSession, key: StreamKey, address: SocketAddr) {
         let Some(report) = session.engine().describe_stream(now, key) else { return };
-        if self
-            .table
-            .read()
-            .services
-            .get(&report.service)
-            .is_some_and(|it| it.is_name_unlisted(report.destination.as_ref()))
-        {
+        if self.table.read().services.get(&report.service).is_none_or(|target| target.address.is_none()) {
             session.watch_resolved_address(now, key, address);
         }
     }
@@ -226,7 +215,7 @@ impl Targets {
         policy: Option<AddressPolicy>,
     ) -> Result<(ConnectFuture, AttemptAddresses), Reason> {
         let table = self.table.read();
-        let target @ ServiceTarget { entry, address, dialer, .. } =
+        let ServiceTarget { entry, address, dialer, .. } =
             table.services.get(service).ok_or(Reason::ServiceNotConfigured)?;
         let owner = Owner { is_open: true, is_connector: true, ..Owner::default() };
         if let Some((name, record_type)) = destination.and_then(|it| Some((it.host().into(), it.record_type?))) {
@@ -236,9 +225,12 @@ impl Targets {
             });
             return Ok((future, AttemptAddresses::default()));
         }
-        let (address, dialer) = (entry.select_address(address.as_ref(), destination), dialer.clone());
-        let address = address.ok_or(Reason::ServiceNotConfigured)?;
-        let policy = policy.filter(|_| target.is_name_unlisted(destination));
+        // The table can be newer than the directory that authorized the stream.
+        let is_name_unlisted = destination.is_some_and(|it| entry.is_name_unlisted(service, it));
+        let policy = policy.filter(|_| address.is_none() && is_name_unlisted);
+        let (address, dialer) = (entry.select_address(service, address.as_ref(), destination), dialer.clone());
+        let is_own_name = destination.is_none_or(|it| it.to_service_name().as_ref() == Some(service));
+        let address = address.ok_or(if is_own_name { Reason::ServiceNotConfigured } else { Reason::UnknownService })?;
         if table.port_retry_times.get(service).is_some_and(|&retry_at| now < retry_at) {
             return Err(Reason::ServiceLimit);
         }

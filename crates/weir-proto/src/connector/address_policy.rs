@@ -4,7 +4,7 @@
 
 use std::{net::SocketAddr, sync::Arc};
 
-use weir_directory::{Destination, Directory, Protocol, SignedCredential};
+use weir_directory::{Destination, Directory, Name, Protocol, SignedCredential};
 
 use super::ConnectorSession;
 use crate::{
@@ -25,6 +25,18 @@ impl AddressPolicy {
     pub fn allows_address(&self, address: SocketAddr) -> bool {
         let destination = Destination::from_address(address.ip(), Some(address.port())).with_protocol(self.protocol);
         let Ok(Some(service)) = self.directory.find_host(&destination) else { return true };
+        self.allows_service(service)
+    }
+
+    /// Whether `service`, or the one to which `destination` now leads, lets the client ask for that very name.
+    fn lists_name(&self, service: &Name, destination: &Destination) -> bool {
+        [service].into_iter().chain(&self.directory.resolve_destination(destination)).any(|name| {
+            let entry = self.directory.contents().services.get(name.as_str());
+            entry.is_some_and(|entry| !entry.is_name_unlisted(name, destination)) && self.allows_service(name)
+        })
+    }
+
+    fn allows_service(&self, service: &Name) -> bool {
         let groups = self.directory.get_policy_groups(&self.signed_credential.credential);
         self.directory.authorize(&groups, service.as_str()).is_ok()
     }
@@ -38,9 +50,12 @@ impl ConnectorSession {
         Some(AddressPolicy { directory, signed_credential, protocol })
     }
 
-    /// Resets the stream whenever the policy, now or later, excludes the `address` that its name has resolved to.
+    /// Resets the stream whenever the policy, now or later, excludes the `address` that its name has resolved to,
+    /// unless the directory lists that name at that time.
     pub fn watch_resolved_address(&mut self, now: Instant, key: StreamKey, address: SocketAddr) {
-        if self.engine.streams.get(key).is_some_and(|stream| stream.is_live()) {
+        let is_name = |destination: &Destination| destination.may_move() && destination.get_address().is_none();
+        if self.engine.streams.get(key).is_some_and(|it| it.is_live() && it.destination.as_deref().is_some_and(is_name))
+        {
             self.resolved_addresses.insert(key, address);
             self.enforce_address_policy(now, key);
         }
@@ -48,7 +63,9 @@ impl ConnectorSession {
 
     pub(super) fn enforce_address_policy(&mut self, now: Instant, key: StreamKey) {
         if let Some(&address) = self.resolved_addresses.get(&key)
-            && self.create_address_policy(key).is_some_and(|policy| !policy.allows_address(address))
+            && let Some(policy) = self.create_address_policy(key).filter(|policy| !policy.allows_address(address))
+            && let stream = &self.engine.streams[key]
+            && stream.destination.as_ref().is_some_and(|it| !policy.lists_name(&stream.service, it))
         {
             self.engine.end_stream(now, key, Outcome::Reset(Reason::AddressNotAllowed));
         }

@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use weir_directory::{AdmissionError, Destination, Name, ServiceHealth};
+use weir_directory::{AdmissionError, Destination, Directory, Name, ServiceHealth};
 
 use super::{
     Connector, ConnectorSession, ConnectorShared,
@@ -156,12 +156,17 @@ impl ConnectorSession {
     }
 
     /// The client may have resolved `destination` in an older directory.
-    pub(super) fn authorize_service(&self, service: &Name, destination: Option<&Destination>) -> Result<(), Reason> {
+    fn authorize_service(&self, service: &Name, destination: Option<&Destination>) -> Result<(), Reason> {
         let directory = self.shared.get_directory().filter(|it| self.shared.get_unix_time() < it.head().expires_at);
         let directory = directory.ok_or(Reason::Refused(AdmissionError::DirectoryExpired))?;
         if destination.is_some_and(|destination| !directory.is_destination_of(destination, service)) {
             return Err(Reason::UnknownService);
         }
+        self.check_policy(&directory, service)
+    }
+
+    /// Checks that `directory` has `service` at this site, and allows it to the client.
+    pub(super) fn check_policy(&self, directory: &Directory, service: &Name) -> Result<(), Reason> {
         let groups = directory.get_policy_groups(&self.signed_credential.credential);
         let site = &directory.authorize(&groups, service.as_str())?.site;
         let own_entry = directory.contents().connectors.get(self.shared.identity.name().as_str());
@@ -307,6 +312,12 @@ impl ConnectorShared {
         {
             tracing::warn!(event = "service_health", %service, is_healthy);
         }
+    }
+
+    /// The service's health is unknown again.
+    pub fn clear_service_health(&self, service: &Name) {
+        let Services { healthy, unhealthy, refusing, .. } = &mut *self.services.lock();
+        [healthy, unhealthy, refusing].into_iter().for_each(|services| _ = services.remove(service));
     }
 
     /// Streams of services that are left out keep running, and new ones are refused.

@@ -15,7 +15,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use weir_directory::{AdmissionError, SignedCredential};
+use weir_directory::{AdmissionError, Destination, SignedCredential};
 
 use super::{
     ConnectorShared, LinkCircuitKey,
@@ -68,7 +68,7 @@ pub struct ConnectorSession {
     pub(super) parking_entry: Option<(ParkingKey, usize)>,
     /// The ticket of each stream that connects to its service or waits to.
     pub(super) connect_tickets: BTreeMap<StreamKey, u64>,
-    /// What each name below a wildcard has resolved to.
+    /// What each name that a client asked for has resolved to.
     pub(super) resolved_addresses: BTreeMap<StreamKey, SocketAddr>,
     /// With the index of the worker that has the link.
     pub(super) teardowns: Vec<(u8, LinkCommand)>,
@@ -278,9 +278,12 @@ impl ConnectorSession {
             // An expired directory admits no circuit, and the streams wait for a newer one within their leases.
             let is_outdated =
                 state.destination.as_ref().is_some_and(|it| directory.is_stream_outdated(it, &state.service));
-            let outcome = match self.authorize_service(&state.service, None) {
+            let is_opening = state.phase == Phase::Opening;
+            let has_moved = |it: &Destination| !directory.is_destination_of(it, &state.service);
+            let outcome = match self.check_policy(&directory, &state.service) {
                 Err(reason) => Some(Outcome::Reset(reason)),
-                Ok(()) if is_outdated && state.phase == Phase::Opening => {
+                // `keep_streams` covers only the streams that a service has accepted.
+                Ok(()) if is_opening && state.destination.as_deref().is_some_and(has_moved) => {
                     Some(Outcome::Refused(Reason::UnknownService))
                 }
                 // A pool notices this reset before it sends another request.

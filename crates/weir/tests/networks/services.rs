@@ -210,6 +210,60 @@ fn alias_below_a_wildcard_does_not_reach_an_excluded_address() {
     }
 }
 
+fn replace_in_topology(deployment: &Deployment, old_text: &str, new_text: &str) {
+    let path = deployment.get_topology_path();
+    fs::write(&path, fs::read_to_string(&path).unwrap().replace(old_text, new_text)).unwrap();
+    add_services(deployment, "");
+}
+
+#[test]
+fn address_of_an_open_stream_is_checked_whenever_its_name_is_not_listed() {
+    require_lab!();
+    let deployment = start_site("['10.20.0.0/16']");
+    let create_service = |name: &str, site: &str, hosts: &str, port: u16| {
+        format!(
+            "[[service]]\nname = '{name}'\nsite = '{site}'\nhosts = [{hosts}]\nport = {port}\nkeep_streams = true\n"
+        )
+    };
+    let services = [
+        create_service("listing", "site", "'alias.plant.example', '*.plant.example'", 6000),
+        create_service("valves", "restricted", "'10.20.0.8/30'", 6000),
+        create_service("wildcard", "site", "'*.example'", 6001),
+    ];
+    add_services(&deployment, &services.concat());
+    let (client, site) = (deployment.start_client("laptop"), &deployment.connector);
+    let listeners = [6000, 6001].map(|port| site.host.run(|| TcpListener::bind(("0.0.0.0", port)).unwrap()));
+    let mut streams = [6000, 6001].map(|port| open_socks(&client, "alias.plant.example", port).unwrap());
+    let mut service_ends = listeners.map(|listener| listener.accept().unwrap().0);
+
+    replace_in_topology(&deployment, "['*.example']", "['*.other.example']");
+    read_output(&mut site.create_command(&["connector", "upgrade"]));
+    for (stream, service_end) in streams.iter_mut().zip(&mut service_ends) {
+        service_end.write_all(b"a").and_then(|()| io::Read::read_exact(stream, &mut [0])).unwrap();
+    }
+    replace_in_topology(&deployment, "'alias.plant.example', ", "");
+    add_services(&deployment, &create_service("pumps", "restricted", "'10.20.0.9'", 6001));
+    for stream in streams {
+        assert_eq!(io::read_to_string(stream).unwrap_err().kind(), io::ErrorKind::ConnectionReset);
+    }
+}
+
+#[test]
+fn service_that_was_down_has_unknown_health_with_a_second_host() {
+    require_lab!();
+    let deployment = start_site("['10.20.0.0/16']");
+    add_services(&deployment, "[[service]]\nname = 'down'\nsite = 'site'\nhosts = ['10.20.0.1']\nport = 6000\n");
+    let has_health = |expected: &str| {
+        deployment
+            .run_admin(&["services"])
+            .lines()
+            .any(|line| line.starts_with("down ") && line[4..].contains(expected))
+    };
+    wait_until("the service is down", || has_health("down"));
+    replace_in_topology(&deployment, "['10.20.0.1']", "['10.20.0.1', '10.20.0.2']");
+    wait_until("the service's health is unknown", || has_health("unknown"));
+}
+
 #[test]
 fn pac_file_routes_wildcards_subnets_and_port_ranges() {
     require_lab!();
