@@ -53,6 +53,10 @@ fn capture_sessions(connector: &mut Connector) -> Vec<SessionSnapshot> {
 }
 
 pub fn run_input(input: &[u8]) {
+    let connector = restore_sessions(&[]).expect("an empty snapshot is valid");
+    if connector.shared().restore_ended_sessions(input).is_ok() {
+        assert!(connector.shared().encode_ended_sessions().len() <= input.len());
+    }
     let Ok(sessions) = Snapshot::decode(input).and_then(Snapshot::into_sessions) else { return };
     let Some(mut connector) = restore_sessions(&sessions) else { return };
     assert!(connector.shared().budget().reserved() <= BUFFER_LIMIT);

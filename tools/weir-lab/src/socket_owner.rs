@@ -111,7 +111,8 @@ impl OwnerFinder {
     fn scan_descriptors(&mut self, candidates: &[u32]) {
         (self.scanned_at, self.scanned_candidates) = (Instant::now(), candidates.to_vec());
         self.owners_by_inode.clear();
-        for &process_id in candidates {
+        // A process that moves a socket to another thread gives it a new descriptor, which one pass can miss.
+        for &process_id in candidates.iter().chain(candidates) {
             // Processes exit and descriptors close during a scan, so errors only shorten the list.
             let entries = fs::read_dir(format!("/proc/{process_id}/fd")).into_iter().flatten().flatten();
             self.owners_by_inode.extend(entries.filter_map(|it| Some((read_socket_inode(it.path())?, process_id))));

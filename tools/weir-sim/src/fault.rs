@@ -124,6 +124,11 @@ impl Simulation {
         Ok(())
     }
 
+    /// Steps the host's wall clock.
+    pub fn set_clock_offset(&mut self, host: HostId, offset_seconds: i64) {
+        self.topology.set_clock_offset(host, offset_seconds);
+    }
+
     /// Signs a new version of the directory and gives it to one relay.
     pub fn edit_directory(&mut self, edit: impl FnOnce(&mut Contents)) -> Result<(), Failure> {
         self.enrollment.edit_directory(edit);

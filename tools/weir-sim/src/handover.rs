@@ -121,6 +121,9 @@ impl Simulation {
                 addresses.insert(old_address, new_address);
             }
         }
+        let ended_sessions = self.get_connector_worker(old).shared().encode_ended_sessions();
+        let result = self.get_connector_worker(new).shared().restore_ended_sessions(&ended_sessions);
+        result.map_err(|error| self.create_failure(error.to_string()))?;
         Ok(Some(addresses))
     }
 }

@@ -118,7 +118,7 @@ fn draw_topology(rng: &mut StdRng) -> (Vec<ModelService>, Directory) {
         claims.sort_unstable();
         services.truncate(services.len() - usize::from(claims.windows(2).any(|pair| pair[0] == pair[1])));
     }
-    services.iter().for_each(|it| _ = contents.services.insert(parse_name(it.name), it.create_entry()));
+    services.iter().for_each(|it| contents.services.insert(parse_name(it.name), it.create_entry()));
     (services, sign_contents(&create_authority(), contents, 1))
 }
 

@@ -104,6 +104,14 @@ impl StoppedConnector<'_, '_> {
         Ok(counts)
     }
 
+    pub fn export_ended_sessions(&mut self) -> Vec<u8> {
+        self.workers[0].node().shared().encode_ended_sessions()
+    }
+
+    pub fn import_ended_sessions(&mut self, bytes: &[u8]) -> Result<(), HandoverError> {
+        Ok(self.workers[0].node().shared().restore_ended_sessions(bytes)?)
+    }
+
     /// Call it once the successor may take over. This process then never uses a session or socket again, and should end.
     pub fn retire(mut self) {
         self.is_retired.store(true, SeqCst);

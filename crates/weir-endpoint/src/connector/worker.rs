@@ -7,14 +7,16 @@ use std::{
     collections::VecDeque,
     sync::Arc,
     task::{Context, Waker},
+    time::Duration,
 };
 
+use futures_util::FutureExt;
 use tokio::sync::watch;
 use weir_directory::{Directory, DirectoryError, Identity};
 use weir_proto::{
     Instant, Node,
     connector::{Connector, ConnectorSession, SessionHandle},
-    endpoint::{ReportKind, StreamEvent},
+    endpoint::{ReportKind, StreamEvent, StreamKey, StreamReport},
 };
 use weir_runtime::{Clock, LinkDriver, MovableWorker, Worker};
 
@@ -132,18 +134,8 @@ impl SessionSockets {
         let mut has_had_events = false;
         loop {
             match session.poll_stream_event() {
-                Some(StreamEvent::Connect(key, service)) => {
-                    let now = context.clock.now();
-                    let Some(report) = session.engine().describe_stream(now, key) else { continue };
-                    match targets.create_connect(
-                        now,
-                        &service,
-                        report.destination.as_ref(),
-                        session.create_address_policy(key),
-                    ) {
-                        Ok(connect) => self.pump.start_connect(key, service, connect, thread_index),
-                        Err(reason) => session.refuse_stream(now, key, reason),
-                    }
+                Some(StreamEvent::Connect(key, _)) => {
+                    self.start_connect(session, context.clock.now(), targets, (key, thread_index), None)
                 }
                 Some(event) => self.pump.handle_event(context, session.engine(), event),
                 None => match self.pump.take_connect_result() {
@@ -152,6 +144,27 @@ impl SessionSockets {
                 },
             }
             has_had_events = true;
+        }
+    }
+
+    fn start_connect(
+        &mut self,
+        session: &mut ConnectorSession,
+        now: Instant,
+        targets: &Targets,
+        (key, thread_index): (StreamKey, u8),
+        delay: Option<Duration>,
+    ) {
+        let Some(report) = session.engine().describe_stream(now, key) else { return };
+        let StreamReport { service, destination, .. } = *report;
+        match targets.create_connect(now, &service, destination.as_ref(), session.create_address_policy(key)) {
+            Ok((mut future, addresses)) => {
+                if let Some(delay) = delay {
+                    future = Box::pin(tokio::time::sleep(delay).then(|()| future));
+                }
+                self.pump.start_connect(key, service, (future, addresses), thread_index);
+            }
+            Err(reason) => session.refuse_stream(now, key, reason),
         }
     }
 
@@ -165,6 +178,9 @@ impl SessionSockets {
         let (ConnectResult { key, service, socket, thread_index }, now) = (result, context.clock.now());
         let attachment = match socket {
             Ok(attachment) => attachment,
+            Err(error) if let delay @ Some(_) = targets.find_retry_delay(&error) => {
+                return self.start_connect(session, now, targets, (key, thread_index), delay);
+            }
             Err(error) => return session.refuse_stream(now, key, targets.record_failure(now, service, &error)),
         };
         attachment.socket.visit_socket(|_| targets.record_health(&service, true));

@@ -37,9 +37,13 @@ impl ReceiveBuffer {
 
     pub fn record_read(&mut self, socket: SockRef<'_>, byte_count: usize) {
         self.unchecked_size = self.unchecked_size.saturating_add(byte_count);
-        if self.is_fixed || self.unchecked_size < CHECK_INTERVAL_BYTES {
-            return;
+        if !self.is_fixed && self.unchecked_size >= CHECK_INTERVAL_BYTES {
+            self.count_growth(socket);
         }
+    }
+
+    /// A socket that another process has read needs this at once, since a stalled stream never reads it.
+    pub fn count_growth(&mut self, socket: SockRef<'_>) {
         self.unchecked_size = 0;
         let Ok(size) = socket.recv_buffer_size() else { return };
         let (growth, spare_size) =

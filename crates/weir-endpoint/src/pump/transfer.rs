@@ -258,5 +258,6 @@ impl Connection {
             snapshot;
         (self.has_received_fin, self.has_read_fin, self.has_sent_fin) = (has_received_fin, has_read_fin, has_sent_fin);
         (self.failure, self.has_unconfirmed_bytes) = (failure, true);
+        self.socket.visit_socket(|socket| self.receive_buffer.count_growth(socket.into()));
     }
 }

@@ -31,8 +31,8 @@ pub enum ConnectError {
     /// Says nothing about the service.
     #[error("this host has no free descriptor or memory: {0}")]
     Shortage(io::Error),
-    #[error("this host has no free local port")]
-    NoPort,
+    #[error("this host has no free local port towards {0}")]
+    NoPort(SocketAddr),
     #[error("connector.allowed_networks does not allow the address {0}")]
     NotAllowed(IpAddr),
     #[error("the address {0} belongs to a service that the policy denies to this client")]
@@ -112,6 +112,15 @@ impl TargetDialer {
         Ok(addresses[1..].iter().fold(open_socket(&addresses[0]), |result, it| result.or_else(|_| open_socket(it)))?)
     }
 
+    /// Returns whether a stream to `name` would find an address.
+    pub async fn has_address(&self, name: &str) -> Result<bool, ConnectError> {
+        let Some(address) = Address::parse(&format!("{name}:1")) else { return Ok(false) };
+        match self.resolver.resolve(&address, self.target.connect_timeout).await {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
+            result => result.map(|_| true).map_err(ConnectError::Lookup),
+        }
+    }
+
     /// Returns the allowed addresses of `target`, in the order in which to try them. There is at least one.
     async fn resolve_target(
         &self,
@@ -151,7 +160,7 @@ async fn race_addresses(addresses: Vec<SocketAddr>, purpose: Purpose<'_>) -> Res
         match result {
             Some(Ok(winner)) => return Ok(winner),
             // After a shortage, the service may be up at the address that could not be tried.
-            Some(Err(_)) if matches!(failure, Some(ConnectError::Shortage(_) | ConnectError::NoPort)) => {}
+            Some(Err(_)) if matches!(failure, Some(ConnectError::Shortage(_) | ConnectError::NoPort(_))) => {}
             // An address without a route fails at once, and must not hide that the host has answered at another.
             Some(Err(ConnectError::Service(_)))
                 if started_at.elapsed() < MAX_REFUSAL_DELAY
@@ -177,7 +186,7 @@ async fn connect_to_address(address: SocketAddr, purpose: Purpose<'_>) -> Result
     // An older kernel lacks the option, and connects all the same.
     let _ = platform::use_all_local_ports(SockRef::from(&socket));
     complete_handshake(socket, address, purpose).await.map_err(|error| match error.kind() {
-        io::ErrorKind::AddrNotAvailable if !lacks_source_address(address) => ConnectError::NoPort,
+        io::ErrorKind::AddrNotAvailable if !lacks_source_address(address) => ConnectError::NoPort(address),
         _ => error.into(),
     })
 }

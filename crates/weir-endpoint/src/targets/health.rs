@@ -38,7 +38,7 @@ impl HealthMonitor {
                     let permit = permits.acquire().await;
                     let interval = sleep(dialer.target.health_check_interval.unwrap_or(DEFAULT_INTERVAL));
                     match dialer.connect(&address, None, Purpose::Probe).await.map(drop) {
-                        Err(ConnectError::Shortage(_) | ConnectError::NoPort) => {}
+                        Err(ConnectError::Shortage(_) | ConnectError::NoPort(_)) => {}
                         result => drop(results.lock().insert(service.clone(), result)),
                     }
                     drop(permit);

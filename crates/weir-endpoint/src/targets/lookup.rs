@@ -8,14 +8,13 @@ use std::{
     collections::HashMap,
     io,
     net::IpAddr,
-    sync::{Arc, mpsc},
+    sync::mpsc,
     thread,
     time::{Duration, Instant},
 };
 
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
-use weir_transport::{Answer, Resolver};
+use weir_transport::Answer;
 
 use super::{
     ConnectError,
@@ -28,23 +27,6 @@ const TTL: Duration = Duration::from_secs(1);
 const HOSTS_REWRITE_DELAY: Duration = Duration::from_millis(250);
 /// The lowest timeout of resolv.conf(5). A query that fails sooner has had a reply.
 const MIN_QUERY_TIMEOUT: Duration = Duration::from_secs(1);
-
-/// These bound the answers and the threads for the names that clients choose below a wildcard.
-pub const MAX_REQUESTED_NAME_COUNT: usize = 16_384;
-const MAX_REQUESTED_LOOKUP_COUNT: usize = 512;
-
-/// Returns a resolver that keeps no state for a name outside its cache.
-pub fn create_request_resolver() -> Arc<Resolver> {
-    let permits = Semaphore::new(MAX_REQUESTED_LOOKUP_COUNT);
-    Resolver::new(move |name| {
-        let message = || format!("{MAX_REQUESTED_LOOKUP_COUNT} lookups have not ended");
-        let _permit = permits.try_acquire().map_err(|_| io::Error::new(io::ErrorKind::TimedOut, message()))?;
-        // A search domain would turn a name that does not exist into that of another host.
-        let is_listed = !read_hosts_file(name)?.is_empty();
-        let host = query_system(&format!("{name}{}", if is_listed || !name.contains('.') { "" } else { "." }), None)?;
-        Ok(Answer { addresses: host.unwrap_or_default().addresses, ttl: TTL })
-    })
-}
 
 /// The source of a name's last answer.
 #[derive(Clone)]
@@ -60,6 +42,13 @@ pub struct TargetLookup {
 }
 
 impl TargetLookup {
+    /// Forgets arbitrary names beyond `max_count`.
+    pub fn limit_bindings(&self, max_count: usize) {
+        let mut bindings = self.bindings.lock();
+        let excess_count = bindings.len().saturating_sub(max_count);
+        bindings.extract_if(|_, _| true).take(excess_count).for_each(drop);
+    }
+
     /// Blocks. Calls `set_interim_answer` as soon as the source of the previous answer has another one, or none.
     pub fn look_up_name(&self, name: &str, set_interim_answer: impl Fn(&[IpAddr]) + Sync) -> io::Result<Answer> {
         let previous = self.bindings.lock().get(name).cloned();
@@ -232,7 +221,7 @@ fn find_source(search_names: &[String], host: &Host) -> Source {
 /// Returns the addresses that the hosts file lists for `name`. They only identify the source of the system's answer.
 ///
 /// Fails for a shortage of descriptors or memory, which `getaddrinfo` may report like a name that does not exist.
-fn read_hosts_file(name: &str) -> io::Result<Vec<IpAddr>> {
+pub fn read_hosts_file(name: &str) -> io::Result<Vec<IpAddr>> {
     let bytes = match std::fs::read("/etc/hosts").map_err(ConnectError::from) {
         Err(ConnectError::Shortage(error)) => return Err(error),
         result => result.unwrap_or_default(),

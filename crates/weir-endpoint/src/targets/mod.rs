@@ -5,6 +5,7 @@ mod health;
 mod lookup;
 mod networks;
 mod records;
+mod requested_names;
 mod system_resolver;
 
 use std::{
@@ -16,10 +17,10 @@ use std::{
 };
 
 use parking_lot::{Mutex, RwLock};
-use weir_directory::{Destination, Directory, Name, Protocol, Service, ServiceHealth, TargetAddress};
+use weir_directory::{Destination, Directory, Name, Protocol, RecordType, Service, ServiceHealth, TargetAddress};
 use weir_proto::{
     Instant,
-    connector::{AddressPolicy, ConnectorSession, ConnectorShared, ServiceLimits},
+    connector::{AddressPolicy, ConnectorSession, ConnectorShared, DialedAddress, ServiceLimits},
     endpoint::StreamKey,
     wire::Reason,
 };
@@ -32,6 +33,7 @@ use self::{
     health::HealthMonitor,
     lookup::TargetLookup,
     records::RecordResponse,
+    requested_names::RequestedNames,
 };
 use crate::{
     BackgroundRuntime,
@@ -87,8 +89,7 @@ pub(crate) struct Targets {
     /// What `table` is derived from: the settings, and the services of the connector's site. It is locked first.
     sources: Mutex<(TargetSettings, BTreeMap<Name, Service>)>,
     resolver: Arc<Resolver>,
-    /// For the names that clients choose.
-    request_resolver: Arc<Resolver>,
+    requested_names: RequestedNames,
     /// The services that have been reported as having no target.
     unconfigured_services: Mutex<BTreeSet<Name>>,
     /// For probes.
@@ -140,16 +141,16 @@ impl Targets {
         let runtime = BackgroundRuntime::start("targets")?;
         let (lookup, table) = (TargetLookup::default(), RwLock::new(TargetTable::new(&runtime, BTreeMap::new())));
         let resolver = Resolver::with_interim_answers(move |name, set_answer| lookup.look_up_name(name, set_answer));
-        let (request_resolver, sources, unconfigured_services) =
-            (lookup::create_request_resolver(), Mutex::default(), Mutex::default());
-        Ok(Self { connector, table, sources, resolver, request_resolver, unconfigured_services, runtime })
+        let (requested_names, sources, unconfigured_services) =
+            (RequestedNames::new(), Mutex::default(), Mutex::default());
+        Ok(Self { connector, table, sources, resolver, requested_names, unconfigured_services, runtime })
     }
 
     pub fn set_settings(&self, settings: TargetSettings) {
         let mut sources = self.sources.lock();
         sources.0 = settings;
         self.resolver.expire_answers();
-        self.request_resolver.expire_answers();
+        self.requested_names.resolver.expire_answers();
         self.replace_table(&sources.0, &sources.1);
     }
 
@@ -179,12 +180,14 @@ impl Targets {
             if !has_single_host && target.limits.max_pending_connects == ServiceLimits::default().max_pending_connects {
                 target.limits.max_pending_connects = target.limits.max_streams;
             }
-            let resolver = if has_single_host { &self.resolver } else { &self.request_resolver };
+            let resolver = if has_single_host { &self.resolver } else { &self.requested_names.resolver };
             let dialer = Arc::new(TargetDialer::new(target, networks, resolver.clone()));
             let is_probed = has_single_host && entry.has_port(Protocol::Tcp, entry.port);
             let probed_address = entry.select_address(name, address.as_ref(), None).filter(|_| is_probed);
             Some((name.clone(), ServiceTarget { entry: entry.clone(), address, dialer, probed_address }))
         };
+        self.requested_names
+            .set_patterns(entries.values().flat_map(|it| &it.hosts).map(|it| it.pattern.clone()).collect());
         let services: BTreeMap<_, _> = entries.iter().filter_map(create_target).collect();
         let limits = services.iter().map(|(name, it)| (name.clone(), it.dialer.target.limits)).collect();
         let mut table = self.table.write();
@@ -198,12 +201,11 @@ impl Targets {
         self.connector.set_services(limits);
     }
 
-    /// Keeps the stream `key`, which is connected to `address`, under the policy for addresses, unless its service has a target.
+    /// Records that the stream `key` is connected to `address`. The policy covers that unless its service has a target.
     pub fn watch_address(&self, now: Instant, session: &mut ConnectorSession, key: StreamKey, address: SocketAddr) {
         let Some(report) = session.engine().describe_stream(now, key) else { return };
-        if self.table.read().services.get(&report.service).is_none_or(|target| target.address.is_none()) {
-            session.watch_resolved_address(now, key, address);
-        }
+        let is_target = self.table.read().services.get(&report.service).is_some_and(|it| it.address.is_some());
+        session.watch_resolved_address(now, key, DialedAddress { address, is_target });
     }
 
     /// Returns the reason if the stream must be refused.
@@ -218,9 +220,13 @@ impl Targets {
         let ServiceTarget { entry, address, dialer, .. } =
             table.services.get(service).ok_or(Reason::ServiceNotConfigured)?;
         let owner = Owner { is_open: true, is_connector: true, ..Owner::default() };
-        if let Some((name, record_type)) = destination.and_then(|it| Some((it.host().into(), it.record_type?))) {
+        if let Some((name, record_type)) = destination.and_then(|it| Some((it.host().to_owned(), it.record_type?))) {
+            let (has_target, dialer) = (address.is_some(), dialer.clone());
             let future = Box::pin(async move {
-                let response = RecordResponse::query(name, record_type).await?;
+                let response = match record_type {
+                    RecordType::A => RecordResponse::from_existence(has_target || dialer.has_address(&name).await?),
+                    _ => RecordResponse::query(name, record_type).await?,
+                };
                 Ok(Attachment::new(ApplicationSocket::from_adapter(Box::new(response)), owner))
             });
             return Ok((future, AttemptAddresses::default()));
@@ -261,6 +267,16 @@ impl Targets {
         }
     }
 
+    /// Returns when to connect again, if a parked session is giving up what the connect has lacked.
+    pub fn find_retry_delay(&self, error: &ConnectError) -> Option<Duration> {
+        let address = match error {
+            ConnectError::Shortage(_) => None,
+            ConnectError::NoPort(address) => Some(*address),
+            _ => return None,
+        };
+        self.connector.release_parked_socket(address).then_some(PORT_RETRY_INTERVAL)
+    }
+
     /// Returns the reason with which to refuse the stream.
     pub fn record_failure(&self, now: Instant, service: Name, error: &ConnectError) -> Reason {
         tracing::warn!(event = "service_connect_failed", %service, %error);
@@ -273,7 +289,7 @@ impl Targets {
                 }
                 self.record_health(&service, false);
             }
-            ConnectError::NoPort => {
+            ConnectError::NoPort(_) => {
                 self.table.write().port_retry_times.insert(service, now + PORT_RETRY_INTERVAL);
             }
             ConnectError::Shortage(_)
@@ -285,13 +301,13 @@ impl Targets {
             ConnectError::Service(error) if error.kind() == io::ErrorKind::TimedOut => Reason::Timeout,
             ConnectError::Service(_) | ConnectError::Lookup(_) => Reason::ServiceDown,
             ConnectError::NotAllowed(_) | ConnectError::Excluded(_) => Reason::AddressNotAllowed,
-            ConnectError::NoPort | ConnectError::Shortage(_) => Reason::ServiceLimit,
+            ConnectError::NoPort(_) | ConnectError::Shortage(_) => Reason::ServiceLimit,
         }
     }
 
     /// Called about once a second.
     pub fn update_health(&self) {
-        self.request_resolver.limit_answers(lookup::MAX_REQUESTED_NAME_COUNT);
+        self.requested_names.limit_names();
         for (service, result) in self.table.read().monitor.take_results() {
             self.connector.set_service_health(&service, result.is_ok());
             match result {

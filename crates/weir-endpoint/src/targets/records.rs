@@ -12,6 +12,7 @@ use weir_directory::RecordType;
 use super::{ConnectError, system_resolver};
 use crate::SocketAdapter;
 
+const EMPTY_RESPONSE: [u8; 12] = [0, 0, 0x80, 0, 0, 0, 0, 0, 0, 0, 0, 0];
 /// Each query blocks a thread, also after its stream has ended.
 static QUERY_PERMITS: Semaphore = Semaphore::const_new(64);
 
@@ -19,6 +20,11 @@ static QUERY_PERMITS: Semaphore = Semaphore::const_new(64);
 pub struct RecordResponse(Mutex<Cursor<Vec<u8>>>);
 
 impl RecordResponse {
+    /// A client asks for addresses only to learn whether a name exists, so a bare DNS header says that it does.
+    pub fn from_existence(has_address: bool) -> Self {
+        Self(Mutex::new(Cursor::new(if has_address { EMPTY_RESPONSE.into() } else { Vec::new() })))
+    }
+
     pub async fn query(name: String, record_type: RecordType) -> Result<Self, ConnectError> {
         let permit = QUERY_PERMITS.acquire().await;
         let (sender, receiver) = tokio::sync::oneshot::channel();

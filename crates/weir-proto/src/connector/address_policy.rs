@@ -13,6 +13,14 @@ use crate::{
     wire::{Outcome, Reason},
 };
 
+/// What a stream's socket is connected to.
+#[derive(Debug, Clone, Copy)]
+pub struct DialedAddress {
+    pub address: SocketAddr,
+    /// An operator has chosen it, so the policy does not cover it.
+    pub is_target: bool,
+}
+
 /// One client's access to addresses, in one version of the directory.
 pub struct AddressPolicy {
     directory: Arc<Directory>,
@@ -52,20 +60,21 @@ impl ConnectorSession {
 
     /// Resets the stream whenever the policy, now or later, excludes the `address` that its name has resolved to,
     /// unless the directory lists that name at that time.
-    pub fn watch_resolved_address(&mut self, now: Instant, key: StreamKey, address: SocketAddr) {
-        let is_name = |destination: &Destination| destination.may_move() && destination.get_address().is_none();
-        if self.engine.streams.get(key).is_some_and(|it| it.is_live() && it.destination.as_deref().is_some_and(is_name))
-        {
+    pub fn watch_resolved_address(&mut self, now: Instant, key: StreamKey, address: DialedAddress) {
+        if self.engine.streams.get(key).is_some_and(|stream| stream.is_live()) {
             self.resolved_addresses.insert(key, address);
             self.enforce_address_policy(now, key);
         }
     }
 
     pub(super) fn enforce_address_policy(&mut self, now: Instant, key: StreamKey) {
-        if let Some(&address) = self.resolved_addresses.get(&key)
+        if let Some(&DialedAddress { address, is_target: false }) = self.resolved_addresses.get(&key)
             && let Some(policy) = self.create_address_policy(key).filter(|policy| !policy.allows_address(address))
             && let stream = &self.engine.streams[key]
-            && stream.destination.as_ref().is_some_and(|it| !policy.lists_name(&stream.service, it))
+            && stream
+                .destination
+                .as_ref()
+                .is_some_and(|it| it.get_address().is_none() && !policy.lists_name(&stream.service, it))
         {
             self.engine.end_stream(now, key, Outcome::Reset(Reason::AddressNotAllowed));
         }

@@ -37,6 +37,15 @@ impl ConnectorShared {
         Predecessor { process: self.process, relays: self.get_attached_relays() }
     }
 
+    /// A client whose session has ended needs this record to repeat the opens that never arrived.
+    pub fn encode_ended_sessions(&self) -> Vec<u8> {
+        self.registry.lock().ended_sessions.encode_entries()
+    }
+
+    pub fn restore_ended_sessions(&self, bytes: &[u8]) -> Result<(), SnapshotError> {
+        self.registry.lock().ended_sessions.decode_entries(bytes, self.config.buffer_limit)
+    }
+
     pub fn get_directory_version(&self) -> u64 {
         self.get_directory().map_or(0, |directory| directory.version())
     }

@@ -109,7 +109,9 @@ impl ConnectorSession {
         let services = services.into_iter().collect();
         let (address, identity) = (self.address.clone(), self.signed_credential.credential.name.clone());
         let reserved_bytes = self.engine.count_reserved_bytes(self.key);
-        parking.insert(key, ParkedSession { address, identity, services, stream_count, reserved_bytes });
+        let peer_addresses = self.resolved_addresses.values().map(|it| it.address).collect();
+        parking
+            .insert(key, ParkedSession { address, identity, services, peer_addresses, stream_count, reserved_bytes });
     }
 
     fn count_live_streams(&self, session: &Session) -> usize {

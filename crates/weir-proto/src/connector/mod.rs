@@ -38,7 +38,7 @@ use slotmap::SlotMap;
 use weir_directory::{DirectoryError, Name, Update};
 
 pub use self::{
-    address_policy::AddressPolicy,
+    address_policy::{AddressPolicy, DialedAddress},
     admission::WaitingOpenCounts,
     client_reports::ClientReports,
     handover::Predecessor,
@@ -271,6 +271,7 @@ impl Connector {
         self.update_observations(now);
         self.expire_unjoined_circuits(now);
         self.shared.services.lock().admission.run_tick(now);
+        self.shared.parking.lock().run_tick(now);
         self.sweeps.run_tick(now, &self.shared);
     }
 }

@@ -3,16 +3,20 @@
 //! An outage alone evicts only what exceeds the total quota of memory. Beyond that, parked sessions give way when a live
 //! client needs their memory, their descriptors, or their part of a limit on streams. The oldest goes first, among those
 //! of the identities that hold more than their share if there are any.
+//!
+//! An outage on the connector's side, such as an upgrade, says nothing about a client. While the sessions that it has
+//! interrupted are still returning, the others of them only wait for their turn, and none gives way.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    net::SocketAddr,
     sync::Arc,
 };
 
 use weir_directory::Name;
 
 use super::inbox::{Message, SessionAddress};
-use crate::{Instant, budget::Budget};
+use crate::{Instant, budget::Budget, endpoint::timeouts::RESUME_TIMEOUT, wire::Reason};
 
 /// An identity's share is one in this many of the bytes and of the descriptors.
 const IDENTITY_SHARE_DIVISOR: usize = 8;
@@ -36,6 +40,8 @@ pub(super) struct ParkedSession {
     pub identity: Name,
     /// Each with its number of streams.
     pub services: Vec<(Name, usize)>,
+    /// One for each of its sockets.
+    pub peer_addresses: Vec<SocketAddr>,
     pub stream_count: usize,
     pub reserved_bytes: usize,
 }
@@ -58,6 +64,12 @@ pub(super) struct Parking {
     by_service: BTreeMap<Name, BTreeSet<ParkingKey>>,
     /// At most `2 * IDENTITY_SHARE_DIVISOR` identities exceed their share.
     large_identities: BTreeSet<Name>,
+    /// The time of failure from which sessions are exempt, and when that ends.
+    exemption: Option<(Instant, Instant)>,
+    /// The streams of recently evicted sessions whose sockets no failed connect has claimed.
+    released_count: usize,
+    /// The value of `evicted_session_count` at the last tick.
+    previous_evicted_count: u64,
     statistics: ParkingStatistics,
 }
 
@@ -66,7 +78,20 @@ impl Parking {
         let (sessions, evicted, by_identity, by_service, large_identities, statistics) = Default::default();
         // Links, probes and the streams whose eviction is under way have the rest.
         let stream_capacity = descriptor_limit / 4 * 3 - (descriptor_limit / 4).min(128);
-        Self { budget, stream_capacity, sessions, evicted, by_identity, by_service, large_identities, statistics }
+        let (exemption, released_count, previous_evicted_count) = Default::default();
+        Self {
+            budget,
+            stream_capacity,
+            sessions,
+            evicted,
+            by_identity,
+            by_service,
+            large_identities,
+            exemption,
+            released_count,
+            previous_evicted_count,
+            statistics,
+        }
     }
 
     pub fn statistics(&self) -> ParkingStatistics {
@@ -84,7 +109,34 @@ impl Parking {
         self.statistics.reserved_bytes += session.reserved_bytes;
         self.classify_identity(&session.identity);
         self.sessions.insert(key, session);
+        self.enforce_memory_quota();
+    }
+
+    fn enforce_memory_quota(&mut self) {
         while self.statistics.reserved_bytes > self.budget.limit() / 8 * 7 && self.evict_oldest() {}
+    }
+
+    /// A session has returned from an outage on the connector's side that began at `failed_at`.
+    pub fn record_return(&mut self, now: Instant, failed_at: Instant) {
+        // Each session dates a common failure by its own last answer.
+        let since = self.exemption.map_or(Instant::NEVER, |it| it.0).min(failed_at - RESUME_TIMEOUT);
+        self.exemption = Some((since, now + RESUME_TIMEOUT));
+    }
+
+    pub fn run_tick(&mut self, now: Instant) {
+        if self.exemption.take_if(|(_, ends_at)| now >= *ends_at).is_some() {
+            self.enforce_memory_quota();
+        }
+        let evicted_count = self.statistics.evicted_session_count;
+        if std::mem::replace(&mut self.previous_evicted_count, evicted_count) == evicted_count
+            && self.evicted.is_empty()
+        {
+            self.released_count = 0;
+        }
+    }
+
+    fn is_evictable(&self, &(failed_at, _): &ParkingKey) -> bool {
+        self.exemption.is_none_or(|(since, _)| failed_at < since)
     }
 
     /// Returns whether the session was being evicted.
@@ -140,31 +192,83 @@ impl Parking {
         self.evicted.values().map(measure).sum()
     }
 
-    /// Makes room for a stream to `service`, which has `excess_count` streams beyond its limit. Returns whether it could.
-    pub fn evict_from_service(&mut self, service: &Name, excess_count: usize) -> bool {
+    /// Makes room for a stream of `identity` to `service`. Each comes with the number of its streams beyond its limit,
+    /// if it has reached that. If either limit must refuse the stream, no session is evicted.
+    pub fn evict_for_limits(
+        &mut self,
+        (service, service_excess): (&Name, Option<usize>),
+        (identity, identity_excess): (&Name, Option<usize>),
+    ) -> Result<(), Reason> {
         let count_streams =
             |it: &ParkedSession| it.services.iter().find(|(name, _)| name == service).map_or(0, |it| it.1);
-        self.count_evicted(count_streams) > excess_count
-            || self.evict_session(self.by_service.get(service).and_then(|keys| keys.first().copied()))
+        let count_own_streams = |it: &ParkedSession| if it.identity == *identity { it.stream_count } else { 0 };
+        let mut keys = BTreeSet::new();
+        if let Some(count) = identity_excess {
+            let candidates = self.by_identity.get(identity).map(|usage| &usage.keys);
+            self.select_sessions(&mut keys, candidates, count, count_own_streams).ok_or(Reason::IdentityLimit)?;
+        }
+        if let Some(count) = service_excess {
+            let candidates = self.by_service.get(service);
+            self.select_sessions(&mut keys, candidates, count, count_streams).ok_or(Reason::ServiceLimit)?;
+        }
+        keys.into_iter().for_each(|key| _ = self.evict_session(Some(key)));
+        Ok(())
     }
 
-    /// Like [`Self::evict_from_service`], for the limit of `identity`.
-    pub fn evict_from_identity(&mut self, identity: &Name, excess_count: usize) -> bool {
-        let mut keys = self.by_identity.get(identity).into_iter().flat_map(|usage| &usage.keys);
-        let oldest = keys.find(|key| self.sessions[key].stream_count > 0).copied();
-        self.count_evicted(|it| if it.identity == *identity { it.stream_count } else { 0 }) > excess_count
-            || self.evict_session(oldest)
+    /// Adds the oldest of `candidates` to `keys`, until those and the evicted sessions have more than `excess_count`
+    /// streams. Returns `None` if all of them have too few.
+    fn select_sessions(
+        &self,
+        keys: &mut BTreeSet<ParkingKey>,
+        candidates: Option<&BTreeSet<ParkingKey>>,
+        excess_count: usize,
+        count_streams: impl Fn(&ParkedSession) -> usize,
+    ) -> Option<()> {
+        let selected_count: usize = keys.iter().map(|key| count_streams(&self.sessions[key])).sum();
+        let mut freed_count = self.count_evicted(&count_streams) + selected_count;
+        let mut candidates = candidates.into_iter().flatten().take_while(|key| self.is_evictable(key));
+        while freed_count <= excess_count {
+            let key = *candidates.next()?;
+            let stream_count = count_streams(&self.sessions[&key]);
+            if stream_count > 0 && keys.insert(key) {
+                freed_count += stream_count;
+            }
+        }
+        Some(())
+    }
+
+    /// Frees a socket for a connect that has found no descriptor, or no local port towards `address`. Returns whether
+    /// one is about to be free.
+    pub fn release_socket(&mut self, address: Option<SocketAddr>) -> bool {
+        while self.released_count == 0 {
+            let has_evicted = match address {
+                Some(address) => self.evict_session(self.find_connected_session(address)),
+                None => self.statistics.stream_count > 0 && self.evict_oldest(),
+            };
+            if !has_evicted {
+                return false;
+            }
+        }
+        self.released_count -= 1;
+        true
+    }
+
+    fn find_connected_session(&self, address: SocketAddr) -> Option<ParkingKey> {
+        let mut sessions = self.sessions.iter().take_while(|(key, _)| self.is_evictable(key));
+        sessions.find(|(_, session)| session.peer_addresses.contains(&address)).map(|(&key, _)| key)
     }
 
     fn evict_oldest(&mut self) -> bool {
         let large = self.large_identities.iter().filter_map(|identity| self.by_identity[identity].keys.first());
-        self.evict_session(large.min().or(self.sessions.keys().next()).copied())
+        let mut candidates = large.min().into_iter().chain(self.sessions.keys().next());
+        self.evict_session(candidates.find(|key| self.is_evictable(key)).copied())
     }
 
     /// The caller may hold another session's lock, so this one's worker ends it.
     fn evict_session(&mut self, key: Option<ParkingKey>) -> bool {
         let Some((key, session)) = key.and_then(|key| Some((key, self.take_session(key)?))) else { return false };
         self.statistics.evicted_session_count += 1;
+        self.released_count += session.stream_count;
         session.address.get_inbox().post_message(Message::Evict(session.address.session.clone()));
         self.evicted.insert(key, session);
         true

@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    net::SocketAddr,
     sync::Arc,
     time::Duration,
 };
@@ -189,16 +190,12 @@ impl ConnectorSession {
             return Err(Reason::ServiceUnhealthy);
         } else if services.admission.shed_open(now, identity) {
             return Err(Reason::Busy);
-        } else if let Some(excess_count) = state.stream_count.checked_sub(limits.max_streams)
-            && !parking.evict_from_service(service, excess_count)
-        {
-            return Err(Reason::ServiceLimit);
-        } else if let Some(excess_count) =
-            account.count_streams().checked_sub(self.shared.config.max_streams_per_identity)
-            && !parking.evict_from_identity(identity, excess_count)
-        {
-            return Err(Reason::IdentityLimit);
         }
+        let identity_excess = account.count_streams().checked_sub(self.shared.config.max_streams_per_identity);
+        parking.evict_for_limits(
+            (service, state.stream_count.checked_sub(limits.max_streams)),
+            (identity, identity_excess),
+        )?;
         parking.make_room(services.stream_count);
         drop(parking);
         let key =
@@ -289,6 +286,12 @@ impl ConnectorShared {
     /// Counts the streams that a policy or a limit has refused. The driver gets no event for them.
     pub fn count_unadmitted_streams(&self) -> u64 {
         self.services.lock().unadmitted_count
+    }
+
+    /// A connect has found no descriptor, or no local port towards `address`. Returns whether a parked session is giving
+    /// one up, so that another attempt is worthwhile.
+    pub fn release_parked_socket(&self, address: Option<SocketAddr>) -> bool {
+        self.parking.lock().release_socket(address)
     }
 
     /// The service's host has refused a stream's connect, so another attempt costs only a round trip.

@@ -6,7 +6,6 @@
 use std::{
     any::Any,
     collections::BTreeMap,
-    net::SocketAddr,
     sync::{
         Arc,
         atomic::{AtomicU8, Ordering::Relaxed},
@@ -19,6 +18,7 @@ use weir_directory::{AdmissionError, Destination, SignedCredential};
 
 use super::{
     ConnectorShared, LinkCircuitKey,
+    address_policy::DialedAddress,
     drain::DRAINING_NOTICE,
     inbox::{LinkCommand, SessionAddress},
     parking::ParkingKey,
@@ -68,8 +68,8 @@ pub struct ConnectorSession {
     pub(super) parking_entry: Option<(ParkingKey, usize)>,
     /// The ticket of each stream that connects to its service or waits to.
     pub(super) connect_tickets: BTreeMap<StreamKey, u64>,
-    /// What each name that a client asked for has resolved to.
-    pub(super) resolved_addresses: BTreeMap<StreamKey, SocketAddr>,
+    /// Of each stream that has a socket.
+    pub(super) resolved_addresses: BTreeMap<StreamKey, DialedAddress>,
     /// With the index of the worker that has the link.
     pub(super) teardowns: Vec<(u8, LinkCommand)>,
     /// The deadline that is queued, and the index of the worker that has it.
@@ -211,6 +211,11 @@ impl ConnectorSession {
         self.shared.unjoined_circuits.lock().remove(&(circuit.created_at, self.number, key));
         (self.signed_credential, self.has_joined) = (circuit.signed_credential.clone(), true);
         self.engine.add_subflow(self.key, key, circuit.subflow, now - circuit.created_at);
+        if let Some(outage) = self.engine.sessions[self.key].outage()
+            && matches!(outage.cause.reason, Reason::ConnectorRestarting | Reason::ConnectorLinkLost)
+        {
+            self.shared.parking.lock().record_return(now, outage.failed_at);
+        }
         // The handshake and this cell have crossed the path in both directions.
         self.engine.end_outage(now, self.key);
         self.evict_subflow(now, key);

@@ -25,7 +25,7 @@ use crate::{config::Config, connector::ConnectorNode};
 
 /// From the start of a successor until it has attached to the relays. Streams keep running meanwhile.
 const START_TIMEOUT: Duration = Duration::from_secs(30);
-/// For each read and write while the streams are stopped.
+/// For all reads and writes together while the streams are stopped.
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Subcommand)]

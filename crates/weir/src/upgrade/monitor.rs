@@ -9,22 +9,35 @@ use std::{
     mem::MaybeUninit,
     os::unix::process::CommandExt,
     process::{Command, ExitCode},
+    sync::atomic::{AtomicI32, Ordering::SeqCst},
 };
 
 use anyhow::{Context, Result};
 use rustix::{
     event::{PollFd, PollFlags, poll},
     io::retry_on_intr,
-    process::{
-        Pid, PidfdFlags, Signal, WaitOptions, getpid, kill_process_group, pidfd_open, set_child_subreaper,
-        test_kill_process_group, wait,
-    },
+    process::{Pid, PidfdFlags, Signal, WaitOptions, kill_process_group, pidfd_open, test_kill_process_group, wait},
 };
 
 use crate::logging;
 
 pub const COMMAND: &str = "monitor";
 const SIGNALS: [Signal; 4] = [Signal::TERM, Signal::INT, Signal::HUP, Signal::CHILD];
+
+/// Passes each later signal on from its handler. One that waited for the runtime would be lost in [`exec_monitor`].
+pub fn forward_signals(process_group: Pid) {
+    static PROCESS_GROUP: AtomicI32 = AtomicI32::new(0);
+    extern "C" fn forward_signal(number: i32) {
+        if let Some((group, signal)) = Pid::from_raw(PROCESS_GROUP.load(SeqCst)).zip(Signal::from_named_raw(number)) {
+            _ = kill_process_group(group, signal);
+        }
+    }
+    PROCESS_GROUP.store(process_group.as_raw_pid(), SeqCst);
+    for signal in SIGNALS.into_iter().filter(|&signal| signal != Signal::CHILD) {
+        // SAFETY: the handler only reads an atomic value and makes one system call.
+        unsafe { libc::signal(signal.as_raw(), forward_signal as *const () as libc::sighandler_t) };
+    }
+}
 
 /// Replaces this process's image, which releases its memory and descriptors. It returns only an error.
 pub fn exec_monitor(process_group: Pid) -> io::Error {
@@ -40,8 +53,6 @@ pub fn run_monitor(process_group: i32) -> Result<ExitCode> {
     let process_group = Pid::from_raw(process_group.max(0)).context("the process group must be positive")?;
     let (signals, mut exit_code) = (block_signals(), 0);
     _ = rustix::thread::set_name(c"weir-monitor");
-    // A later successor becomes this process's child when its own predecessor exits.
-    set_child_subreaper(Some(getpid()))?;
     loop {
         // As a container's first process, this one also inherits orphans that are not the connector's.
         while let Ok(Some((_, status))) = wait(WaitOptions::NOHANG) {

@@ -19,7 +19,7 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures_util::FutureExt;
-use rustix::process::{Pid, Signal, getpid, kill_process};
+use rustix::process::{Pid, Signal, getpid, kill_process, set_child_subreaper};
 use tokio::{net::UnixListener, time::sleep};
 use toml::{Table, Value};
 use weir_endpoint::{Connector, HandoverCounts, StoppedConnector};
@@ -30,13 +30,13 @@ use super::{
     channel::{Channel, Frame},
     control::{self, Request, Response},
     messages::{Hello, Instruction, Progress, SUCCESSOR_COMMAND},
-    monitor::exec_monitor,
+    monitor::{exec_monitor, forward_signals},
 };
 use crate::{
     config::Config,
     connector::{ConnectorNode, reload_services},
     logging,
-    signals::ReloadSignal,
+    signals::{ReloadSignal, StopSignals},
 };
 
 /// The keys of `[connector]` that a running process applies.
@@ -117,7 +117,7 @@ impl UpgradeServer {
     ) -> Result<Infallible> {
         // The records that wait in this process's memory would be lost.
         ensure!(!logging::is_audit_blocked(), "the connector cannot write its log");
-        let mut reload_signal = ReloadSignal::new()?;
+        let (mut reload_signal, mut stop_signals) = (ReloadSignal::new()?, StopSignals::new()?);
         tracing::info!(event = "upgrade_started");
         connector.flush_directory().await;
         let mut successor = self.spawn_successor()?;
@@ -132,20 +132,24 @@ impl UpgradeServer {
         };
         let descriptors =
             Vec::from_iter([listener.as_fd()].into_iter().chain(self.metrics.as_ref().map(|it| it.1.as_fd())));
+        successor.channel.start_timeout(START_TIMEOUT);
         let channel = successor.channel.clone();
-        channel.set_timeout(START_TIMEOUT)?;
         channel.send_frame(&hello, &[], &descriptors).map_err(|error| successor.explain_failure(error))?;
         let Progress::Ready { version } = successor.read_progress(channel.spawn_receive().await)? else {
             bail!("the new process did not begin with Ready")
         };
-        channel.set_timeout(TRANSFER_TIMEOUT)?;
+        successor.channel.start_timeout(TRANSFER_TIMEOUT);
         let stopped_at = Instant::now();
         let HandoverCounts { session_count, socket_count } =
             connector.stop_workers(|stopped| successor.transfer_sessions(stopped))?;
 
         let (pid, transfer_ms) = (successor.child.id(), stopped_at.elapsed().as_millis() as u64);
         let retirement = Retirement { successor: Pid::from_child(&successor.child), monitor_pid: self.monitor_pid };
-        let response: Response = match successor.read_progress(channel.receive_frame()) {
+        if retirement.is_first_process() {
+            forward_signals(retirement.successor);
+        }
+        successor.channel.start_timeout(TRANSFER_TIMEOUT);
+        let response: Response = match successor.read_progress(successor.channel.receive_frame()) {
             Ok(_) => {
                 tracing::info!(event = "handed_over", pid, version, session_count, socket_count, transfer_ms);
                 Ok(format!(
@@ -164,6 +168,9 @@ impl UpgradeServer {
         if reload_signal.receive().now_or_never().is_some() {
             _ = kill_process(retirement.successor, Signal::HUP);
         }
+        if stop_signals.receive().now_or_never().is_some() {
+            retirement.stop_successor();
+        }
         retirement.end_process()
     }
 
@@ -178,6 +185,8 @@ impl UpgradeServer {
         // Later successors inherit the group. A terminal's signals reach it only through the monitor, and so only once.
         if self.monitor_pid == getpid().as_raw_pid() {
             command.process_group(0);
+            // A later successor becomes this process's child when its own predecessor exits, even before the `exec`.
+            set_child_subreaper(Some(getpid()))?;
         }
         let child = command.spawn().with_context(|| format!("cannot run {}", program.display()))?;
         Ok(Successor { child, channel: Channel::new(socket), is_committed: false })
@@ -201,9 +210,8 @@ async fn accept_request(listener: &UnixListener) -> io::Result<(Channel, Request
     loop {
         let socket = listener.accept().await?.0.into_std()?;
         if control::is_peer_trusted(&socket) {
-            socket.set_nonblocking(false)?;
-            let channel = Channel::new(socket);
-            channel.set_timeout(TRANSFER_TIMEOUT)?;
+            let mut channel = Channel::new(socket);
+            channel.start_timeout(TRANSFER_TIMEOUT);
             return channel.spawn_receive().await.map(|frame| (channel, frame.message));
         }
     }
@@ -222,7 +230,7 @@ impl Successor {
         let mut send_sessions = || {
             channel.send_message(&Instruction::Begin(stopped.get_directory_state()))?;
             let counts = stopped.export_sessions(|data, fds| channel.send_frame(&Instruction::Snapshot, data, fds))?;
-            channel.send_message(&Instruction::End).map(|()| counts)
+            channel.send_frame(&Instruction::End, &stopped.export_ended_sessions(), &[]).map(|()| counts)
         };
         let counts = send_sessions().map_err(|error| self.explain_failure(error))?;
         ensure!(matches!(self.read_progress(channel.receive_frame())?, Progress::Restored), "expected Restored");
@@ -243,7 +251,7 @@ impl Successor {
 
     /// Prefers the successor's own error, and then its exit status, to the channel's `error`.
     fn explain_failure(&mut self, error: io::Error) -> anyhow::Error {
-        if error.kind() == io::ErrorKind::WouldBlock {
+        if error.kind() == io::ErrorKind::TimedOut {
             return anyhow!("the new process did not answer in time");
         }
         self.channel.close();
@@ -273,9 +281,20 @@ struct Retirement {
 }
 
 impl Retirement {
+    fn is_first_process(&self) -> bool {
+        self.monitor_pid == getpid().as_raw_pid()
+    }
+
+    fn stop_successor(&self) {
+        // Otherwise the monitor has sent the signal to the whole group.
+        if self.is_first_process() {
+            _ = kill_process(self.successor, Signal::TERM);
+        }
+    }
+
     fn end_process(&self) -> ! {
         logging::flush();
-        if self.monitor_pid != getpid().as_raw_pid() {
+        if !self.is_first_process() {
             std::process::exit(0);
         }
         let error = exec_monitor(self.successor);
@@ -285,10 +304,7 @@ impl Retirement {
 
 impl Drop for Retirement {
     fn drop(&mut self) {
-        // Otherwise the monitor has sent the signal to the whole group.
-        if self.monitor_pid == getpid().as_raw_pid() {
-            _ = kill_process(self.successor, Signal::TERM);
-        }
+        self.stop_successor();
         self.end_process();
     }
 }

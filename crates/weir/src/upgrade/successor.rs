@@ -2,15 +2,18 @@
 
 use std::{
     io,
-    net::TcpListener,
+    net::{SocketAddr, TcpListener},
     os::{fd::AsFd, unix::net::UnixListener},
     path::Path,
     time::Duration,
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use rustix::process::Pid;
-use tokio::time::{Instant, sleep};
+use rustix::{net::sockopt::set_socket_reuseport, process::Pid};
+use tokio::{
+    net::TcpSocket,
+    time::{Instant, sleep},
+};
 use weir_endpoint::{Connector, DirectoryState, StoppedConnector};
 use weir_proto::connector::Predecessor;
 
@@ -23,6 +26,7 @@ use super::{
 };
 use crate::{config::Config, connector::ConnectorNode};
 
+const METRICS_BACKLOG: u32 = 128;
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// A relay sends new circuits to a connector's newest link, where they wait. So with one relay attached, the others
 /// get only this long.
@@ -54,8 +58,14 @@ pub(super) fn run_successor(config_path: Option<&Path>) -> Result<()> {
 impl Takeover {
     async fn run_connector(mut self, config: Config) -> Result<()> {
         let predecessor = Predecessor { process: self.hello.process, relays: self.hello.relays.clone() };
-        let metrics_listener =
-            self.metrics_listener.take().filter(|_| self.hello.metrics_address == config.metrics.listen);
+        let metrics_listener = match self.metrics_listener.take().zip(config.metrics.listen) {
+            Some((listener, address)) if self.hello.metrics_address == Some(address) => Some(listener),
+            Some((listener, address)) => Some(
+                bind_beside_listener(&listener, address)
+                    .with_context(|| format!("cannot listen on metrics.listen {address}"))?,
+            ),
+            None => None,
+        };
         let node = ConnectorNode::start(config, metrics_listener, Some(predecessor)).await?;
         let server = UpgradeServer::new(&node, self.hello.monitor_pid)?;
         let relay_count = node.config.connector.to_connector_config().relay_count;
@@ -69,14 +79,18 @@ impl Takeover {
             connector.get_public_keys() == self.hello.keys,
             "the state directory has other keys than the connector"
         );
-        let begin = self.channel.spawn_receive();
+        // As long as a standby runs, the relays send it circuits, and no client turns to a replica.
         let report_readiness = async {
             self.wait_until_ready(connector, relay_count).await?;
             self.channel.send_message(&Progress::Ready { version: env!("CARGO_PKG_VERSION").into() })?;
-            anyhow::Ok(())
+            sleep(TRANSFER_TIMEOUT).await;
+            bail!("the old process did not begin the handover within {} s", TRANSFER_TIMEOUT.as_secs())
         };
-        let (frame, ()) =
-            tokio::try_join!(async { begin.await.context("the old process has ended") }, report_readiness)?;
+        let frame = tokio::select! {
+            biased;
+            result = self.channel.spawn_receive() => result.context("the old process has ended")?,
+            result = report_readiness => return result,
+        };
         let Instruction::Begin(directory) = frame.message else { bail!("expected Begin, got {:?}", frame.message) };
         // An older directory could admit a client that the predecessor has just cut off.
         let is_current = || connector.shared().get_directory_version() >= directory.version;
@@ -105,7 +119,10 @@ impl Takeover {
             let Frame { message, data, descriptors } = self.channel.receive_frame()?;
             match message {
                 Instruction::Snapshot => stopped.import_sessions(&data, descriptors)?,
-                Instruction::End => self.channel.send_message(&Progress::Restored)?,
+                Instruction::End => {
+                    stopped.import_ended_sessions(&data)?;
+                    self.channel.send_message(&Progress::Restored)?;
+                }
                 Instruction::Commit => break,
                 Instruction::Begin(_) => bail!("the old process has sent Begin twice"),
             }
@@ -113,6 +130,17 @@ impl Takeover {
         stopped.take_over(directory);
         Ok(())
     }
+}
+
+/// Listens on `address`, which may overlap that of `previous`. That stays open until the predecessor ends.
+fn bind_beside_listener(previous: &TcpListener, address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true).and_then(|()| socket.set_reuseport(true))?;
+    set_socket_reuseport(previous, true)?;
+    let result = socket.bind(address).and_then(|()| socket.listen(METRICS_BACKLOG)?.into_std());
+    // No third socket may share the port.
+    [previous].into_iter().chain(&result).try_for_each(|listener| set_socket_reuseport(listener, false))?;
+    result
 }
 
 /// Returns whether `is_met` became true within `timeout`.

@@ -225,3 +225,110 @@ fn the_first_process_id_stands_for_its_successors() {
     }
     assert!(network.read_output().contains("connector-0 has ended (exit status: 0)"), "{}", network.read_output());
 }
+
+#[test]
+fn a_reload_moves_the_metrics_to_an_overlapping_address() {
+    let network = DevNetwork::start(&["--relays=3"]);
+    let connector = network.get_node(CONNECTOR);
+    let mut table: toml::Table = fs::read_to_string(&connector.config).unwrap().parse().unwrap();
+    let port: u16 = table["metrics"]["listen"].as_str().unwrap().rsplit_once(':').unwrap().1.parse().unwrap();
+    for host in ["0.0.0.0", "127.0.0.2"] {
+        table["metrics"]["listen"] = format!("{host}:{port}").into();
+        fs::write(&connector.config, table.to_string()).unwrap();
+        assert!(read_output(&mut create_request(connector, "reload")).contains("has taken over"));
+        TcpStream::connect(("127.0.0.2", port)).unwrap();
+    }
+    wait_until("the old address is closed", || TcpStream::connect(("127.0.0.1", port)).is_err());
+}
+
+#[test]
+fn a_successor_counts_the_receive_buffers_of_stalled_streams() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let network = DevNetwork::start(&["--relays=3", &format!("--service=files={}", listener.local_addr().unwrap())]);
+    let (connector, stream) = (network.get_node(CONNECTOR), network.open_stream(0, "files").unwrap());
+    let mut service_end = listener.accept().unwrap().0;
+    thread::spawn(move || while service_end.write_all(&[0; 1 << 16]).is_ok() {});
+    let read_growth = || connector.read_metric("weir_connector_receive_buffer_growth_bytes");
+    wait_until("the buffer has grown", || (&stream).read_exact(&mut vec![0; 1 << 20]).is_ok() && read_growth() > 0.0);
+    wait_until("the stream has stalled", || {
+        let reserved_bytes = connector.read_metric("weir_connector_buffer_bytes");
+        thread::sleep(std::time::Duration::from_millis(500));
+        connector.read_metric("weir_connector_buffer_bytes") == reserved_bytes
+    });
+    let growth = read_growth();
+    upgrade_connector(connector);
+    wait_until("the growth is counted", || read_growth() >= growth);
+}
+
+/// Spins until the connector's log has `count` lines of `event`, since the race that follows takes milliseconds.
+fn spin_until_event(connector: &Node, event: &str, count: usize) {
+    let started_at = std::time::Instant::now();
+    while fs::read_to_string(&connector.log).unwrap().matches(&format!("\"{event}\"")).count() < count {
+        assert!(started_at.elapsed() < TIMEOUT, "no {event}");
+        thread::sleep(std::time::Duration::from_micros(200));
+    }
+}
+
+#[test]
+fn a_stop_signal_at_the_end_of_an_upgrade_stops_the_successor() {
+    let mut network = DevNetwork::start(&["--relays=3"]);
+    for index in 0..16 {
+        let connector = network.get_node(CONNECTOR);
+        let mut request = create_request(connector, "upgrade").stdout(std::process::Stdio::null()).spawn().unwrap();
+        spin_until_event(connector, "handed_over", index + 1);
+        thread::sleep(std::time::Duration::from_micros(400) * index as u32);
+        connector.send_signal(Signal::TERM);
+        connector.wait_for_exit();
+        request.wait().unwrap();
+        let attachment_count = connector.read_events("relay_attached").len();
+        network.restart_node(CONNECTOR);
+        network.get_node(CONNECTOR).wait_for_events("relay_attached", attachment_count + 3);
+    }
+}
+
+#[test]
+fn a_first_process_that_is_paused_through_a_second_upgrade_ends_with_the_connector() {
+    let network = DevNetwork::start(&["--relays=3"]);
+    let connector = network.get_node(CONNECTOR);
+    let successor = thread::scope(|scope| {
+        scope.spawn(|| create_request(connector, "upgrade").output().unwrap());
+        spin_until_event(connector, "took_over", 1);
+        connector.send_signal(Signal::STOP);
+        let first_pid = connector.read_events("starting")[1]["pid"].as_u64().unwrap() as u32;
+        let successor = Node { pid: upgrade_connector(connector), ..connector.clone() };
+        Node { pid: first_pid, ..connector.clone() }.wait_for_exit();
+        connector.send_signal(Signal::CONT);
+        successor
+    });
+    let read_name = || fs::read_to_string(format!("/proc/{}/comm", connector.pid)).unwrap();
+    wait_until("the first process is the monitor", || read_name().trim() == "weir-monitor");
+    successor.send_signal(Signal::KILL);
+    connector.wait_for_exit();
+}
+
+#[test]
+fn a_successor_ends_if_the_old_process_hangs_before_the_handover() {
+    let service = EchoService::start();
+    let mut network = DevNetwork::start(&["--relays=3", &service.format_argument("echo")]);
+    let link = restart_through_link(&mut network);
+    // The script stops the old process once that has sent its first frame.
+    install_script(
+        &link,
+        &format!(
+            "python3 -c 'import select; select.select([0], [], [])'; sleep 0.5; kill -STOP $PPID; exec '{BINARY}' \"$@\""
+        ),
+    );
+    let connector = network.get_node(CONNECTOR);
+    let start_count = connector.read_events("starting").len();
+    thread::scope(|scope| {
+        let request = scope.spawn(|| read_error(&mut create_request(connector, "upgrade")));
+        let pid = connector.wait_for_events("starting", start_count + 1)[start_count]["pid"].as_u64().unwrap();
+        let read_state = || fs::read_to_string(format!("/proc/{pid}/stat")).unwrap();
+        let has_exited =
+            std::panic::catch_unwind(|| wait_until("the successor has exited", || read_state().contains(") Z ")));
+        connector.send_signal(Signal::CONT);
+        has_exited.unwrap();
+        assert!(request.join().unwrap().contains("keeps serving"));
+    });
+    assert_echo(&mut wait_for_value("a stream opens", || network.open_stream(0, "echo").ok()), b"continued");
+}

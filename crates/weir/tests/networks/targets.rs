@@ -858,3 +858,48 @@ fn dns_failure_hides_no_later_nss_source() {
     set_echo_target(&mut deployment, &format!("listed:{ECHO_PORT}"));
     open_echo_stream(&deployment.start_client("unresolvable-alias"));
 }
+
+#[test]
+fn last_answer_serves_a_service_with_several_hosts_through_a_dns_failure() {
+    require_lab!();
+    let deployment = start_deployment(3);
+    let response_code = serve_one_name(&deployment.connector, b"\x01a\x04site\x04test", "other.test");
+    let script = "cd \"$0\"; echo 'hosts: dns files' >nsswitch.conf; mount --bind nsswitch.conf /etc/nsswitch.conf";
+    read_output(deployment.connector.host.command("sh").args(["-ec", script]).arg(deployment.directory()));
+    allow_networks(&deployment, "['127.0.0.0/8']");
+    let service = format!("[[service]]\nname = 'all'\nsite = 'site'\nhosts = ['*.site.test']\nport = {ECHO_PORT}\n");
+    add_services(&deployment, &service);
+    let client = deployment.start_client("laptop");
+    let open_stream = || client.host.run(|| connect_socks(SOCKS_ADDRESS, "a.site.test", ECHO_PORT));
+    for code in [0, 2, 2] {
+        *response_code.lock().unwrap() = code;
+        thread::sleep(Duration::from_millis(1100));
+        open_stream().unwrap();
+    }
+    *response_code.lock().unwrap() = 3;
+    wait_until("the denial ends the address", || open_stream().err() == Some(SERVICE_DOWN_CODE));
+}
+
+/// The streams of a paused client hold every local port towards the service, or every descriptor that streams may have.
+#[test]
+fn connect_that_lacks_a_port_or_a_descriptor_takes_it_from_a_parked_session() {
+    require_lab!();
+    for lacks_ports in [true, false] {
+        let deployment = start_deployment(3);
+        let (connector, clients) = (&deployment.connector, ["first", "second"].map(|it| deployment.start_client(it)));
+        clients.iter().for_each(|client| drop(open_echo_stream(client)));
+        if lacks_ports {
+            connector.host.run(|| fs::write("/proc/sys/net/ipv4/ip_local_port_range", "20000 20099")).unwrap();
+        } else {
+            read_output(
+                std::process::Command::new("prlimit").args(["--nofile=250", &format!("--pid={}", connector.pid)]),
+            );
+        }
+        let streams: Vec<_> = (0..300).map_while(|_| clients[0].open_stream("echo", ECHO_PORT).ok()).collect();
+        assert!((50..300).contains(&streams.len()), "{}", streams.len());
+        clients[0].send_signal(Signal::STOP);
+        connector.wait_for_metric("weir_connector_parked_sessions", 1.0);
+        let _streams = [(); 20].map(|()| open_echo_stream(&clients[1]));
+        assert_eq!(connector.read_metric("weir_connector_evicted_sessions_total"), 1.0);
+    }
+}

@@ -223,3 +223,91 @@ fn a_burst_of_opens_evicts_no_more_sessions_than_it_needs() -> TestResult {
     }
     Ok(())
 }
+
+#[test]
+fn an_open_that_one_limit_refuses_evicts_no_session_for_another() -> TestResult {
+    let mut topology = create_network(2);
+    topology.connector_config.max_streams_per_identity = 4;
+    let limits = ServiceLimits { max_streams: 6, ..ServiceLimits::default() };
+    topology.connector_config.services.insert(get_service_name(0), limits);
+    let (mut simulation, clients) = start_network(topology)?;
+    add_sessions(&mut simulation, clients[0], 2, seconds(60));
+    add_sessions(&mut simulation, clients[1], 4, seconds(60));
+    simulation.run_for(seconds(2))?;
+    simulation.inject_fault(Fault::Crash(clients[0]))?;
+    simulation.run_for(seconds(6))?;
+    let handle = simulation.add_stream(StreamPlan::download(clients[1], 0, 100));
+    simulation.run_for(seconds(2))?;
+    assert_eq!(
+        simulation.get_stream(handle).client.as_ref().unwrap().outcome,
+        Some(Outcome::Refused(Reason::IdentityLimit))
+    );
+    assert_eq!((get_statistics(&simulation).session_count, get_statistics(&simulation).evicted_session_count), (2, 0));
+    Ok(())
+}
+
+/// A client that is paused stands for one that waits for its CPU or for its handshake's turn.
+#[test]
+fn sessions_that_return_in_turn_from_an_upgrade_or_a_sites_outage_are_not_evicted() -> TestResult {
+    for (is_upgrade, is_service_limited) in [(true, false), (true, true), (false, false), (false, true)] {
+        let mut topology = create_network(7);
+        if is_service_limited {
+            let limits = ServiceLimits { max_streams: 60, ..ServiceLimits::default() };
+            topology.connector_config.services.insert(get_service_name(0), limits);
+        } else {
+            topology.connector_config.descriptor_limit = 120;
+        }
+        let connector = topology.select_hosts(Role::Connector)[0];
+        let (mut simulation, clients) = start_network(topology)?;
+        let handles: Vec<_> =
+            clients[1..].iter().map(|&it| add_sessions(&mut simulation, it, 10, seconds(300))).collect();
+        simulation.run_for(seconds(5))?;
+        if is_upgrade {
+            simulation.inject_fault(Fault::StartSuccessor(connector))?;
+            simulation.run_for(millis(100))?;
+            simulation.inject_fault(Fault::HandOver(connector))?;
+        } else {
+            simulation.inject_fault(Fault::Cut(connector, Direction::Both))?;
+        }
+        clients[1..].iter().try_for_each(|&client| simulation.inject_fault(Fault::Pause(client)))?;
+        if !is_upgrade {
+            simulation.run_for(seconds(70))?;
+            simulation.inject_fault(Fault::Recover(connector))?;
+            simulation.run_for(seconds(5))?;
+        }
+        // The last client never returns.
+        for &client in &clients[1..6] {
+            simulation.inject_fault(Fault::Recover(client))?;
+            simulation.run_for(seconds(3))?;
+            simulation.add_stream(StreamPlan::download(clients[0], 0, 100));
+        }
+        simulation.run_for(seconds(1))?;
+        assert_eq!(get_statistics(&simulation).evicted_session_count, 0, "{is_upgrade}, {is_service_limited}");
+        simulation.run_for(seconds(6))?;
+        let handle = simulation.add_stream(StreamPlan::download(clients[0], 0, 100));
+        simulation.run_for(seconds(2))?;
+        assert!(simulation.get_stream(handle).is_complete());
+        assert_eq!(handles[5].iter().filter(|&&handle| is_evicted(&simulation, handle)).count(), 1);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_lowered_limit_evicts_only_if_that_brings_the_service_below_it() -> TestResult {
+    for (live_count, is_admitted) in [(5, false), (2, true)] {
+        let (mut simulation, clients) = start_network(create_network(2))?;
+        add_sessions(&mut simulation, clients[0], 10, seconds(60));
+        add_sessions(&mut simulation, clients[1], live_count, seconds(60));
+        simulation.run_for(seconds(2))?;
+        simulation.inject_fault(Fault::Crash(clients[0]))?;
+        simulation.run_for(seconds(6))?;
+        let limits = [(get_service_name(0), ServiceLimits { max_streams: 5, ..ServiceLimits::default() })];
+        let connector = simulation.topology().select_hosts(Role::Connector)[0];
+        simulation.get_connector(connector).unwrap().set_services(limits.into());
+        let handle = simulation.add_stream(StreamPlan::download(clients[1], 0, 100));
+        simulation.run_for(seconds(3))?;
+        assert_eq!(simulation.get_stream(handle).is_complete(), is_admitted);
+        assert_eq!(get_statistics(&simulation).evicted_session_count, if is_admitted { 8 } else { 0 });
+    }
+    Ok(())
+}

@@ -12,8 +12,8 @@ use weir_proto::{
     wire::{Outcome, Reason},
 };
 use weir_sim::{
-    Application, Direction, FIRST_UPGRADE_SEED, Fault, HostId, Simulation, Source, StallPattern, StreamPlan,
-    explore_seeds,
+    Application, Direction, Expectation, FIRST_UPGRADE_SEED, Fault, HostId, Simulation, Source, StallPattern,
+    StreamPlan, explore_seeds,
 };
 
 use crate::support::*;
@@ -192,6 +192,41 @@ fn a_parked_session_keeps_the_rest_of_its_lease() -> TestResult {
             assert!((seconds(60)..seconds(63)).contains(&(service.closed_at.unwrap() - failed_at)));
         }
     }
+    Ok(())
+}
+
+#[test]
+fn an_open_that_was_lost_in_an_outage_is_repeated_after_its_session_has_ended_and_an_upgrade() -> TestResult {
+    let (mut simulation, client) = start_simulation(create_topology(6), 1)?;
+    let connector = get_connector(&simulation);
+    simulation.add_stream(StreamPlan::download(client, 0, 100));
+    simulation.run_for(seconds(3))?;
+    simulation.inject_fault(Fault::Cut(client, Direction::Both))?;
+    let handle = simulation.add_stream(StreamPlan { is_optimistic: true, ..StreamPlan::download(client, 0, 100) });
+    run_until(&mut simulation, seconds(300), |it| it.get_connector(connector).unwrap().count_sessions() == 0)?;
+    upgrade_connector(&mut simulation, connector)?;
+    simulation.inject_fault(Fault::Recover(client))?;
+    simulation.run_until_closed(seconds(60))?;
+    assert!(simulation.get_stream(handle).is_complete());
+    Ok(())
+}
+
+#[test]
+fn an_upgrade_with_an_expired_directory_resets_no_stream() -> TestResult {
+    let (mut simulation, client) = start_simulation(create_topology(6), 1)?;
+    simulation.expectation = Expectation::Safety;
+    let connector = get_connector(&simulation);
+    let handle = simulation.add_stream(StreamPlan::keystrokes(client, 0, millis(100), 100));
+    simulation.run_for(seconds(2))?;
+    simulation.inject_fault(Fault::StartSuccessor(connector))?;
+    simulation.run_for(ATTACH_TIME)?;
+    simulation.set_clock_offset(connector, 2 * 86_400);
+    simulation.run_for(ATTACH_TIME)?;
+    simulation.inject_fault(Fault::HandOver(connector))?;
+    simulation.run_for(seconds(3))?;
+    simulation.set_clock_offset(connector, 0);
+    simulation.run_until_closed(seconds(60))?;
+    assert!(simulation.get_stream(handle).is_complete());
     Ok(())
 }
 
