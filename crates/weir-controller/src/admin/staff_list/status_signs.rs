@@ -37,6 +37,7 @@ pub(super) fn find_suspect_row<'a>(header: &Row, rows: &[&'a Row], column: usize
     // As in `Days left` and `Active projects`.
     let numbers: Vec<_> = cells.iter().filter_map(Text::parse_number).collect();
     let has_counts = !is_bare_title
+        && 2 * numbers.len() >= cells.iter().filter(|cell| !cell.source.is_empty()).count()
         && numbers.iter().all(|it| *it <= MAX_COUNT)
         && numbers.iter().any(|it| it.abs() != 1.0 && *it != 0.0);
     let has_flags = cells.iter().any(is_true) || (is_bare_title && cells.iter().any(|it| it.source != cells[0].source));
@@ -45,7 +46,7 @@ pub(super) fn find_suspect_row<'a>(header: &Row, rows: &[&'a Row], column: usize
         Some(is_active) => !is_active,
         None if cell.equals_word(&active_words) => false,
         None if has_status_values || (is_status_title && !cell.normalized.is_empty()) || cell.is_remark() => true,
-        None if has_counts && (cell.parse_number().is_some() || cell.source.is_empty()) => false,
+        None if has_counts => false,
         None if is_inactive_title => !is_false(cell) && !cell.source.chars().all(|it| "-–—".contains(it)),
         None => is_active_title && !is_true(cell) && (has_flags || is_false(cell)),
     };
@@ -99,6 +100,6 @@ impl<'a> Text<'a> {
     }
 
     fn parse_number(&self) -> Option<f64> {
-        self.source.replace(',', ".").parse().ok()
+        self.source.replace(',', ".").parse().ok().filter(|number: &f64| number.is_finite())
     }
 }

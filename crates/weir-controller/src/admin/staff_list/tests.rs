@@ -280,6 +280,7 @@ fn unrelated_columns_need_no_option() {
         ("Active projects", "3", "0"),
         ("Active project", "Aurora", "Borealis"),
         ("Days left", "1", "12,5"),
+        ("Days left", "12", "n/a"),
         ("Budget left", "25000", ""),
         ("MFA enabled", "Yes", "No"),
         ("onPremisesSyncEnabled", "True", ""),
