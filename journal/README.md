@@ -83,6 +83,8 @@ Each entry is one design decision: the problem, every option with its numbers, a
 - [Enrollments at 400,000 devices](enrollment-rate.md)
 - [Single sign-on](single-sign-on.md)
 - [SCIM](scim.md)
+- [One owner for each field of an account](account-ownership.md)
+- [Dating a request](request-order.md)
 - [The web console, and client defaults](console.md)
 - [One access record](access-record.md)
 - [Distributing the directory](directory-distribution.md)

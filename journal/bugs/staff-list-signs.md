@@ -15,7 +15,7 @@ Found by a model tester of the staff list's schema.
 
 **Cause.** A status needed a whole known title or value. A job title alone marked the header. Only the last rows could be a footer, and only an exact copy was a repeated header.
 
-**Fix.** The first three are refused with their line and remedy, and the fourth is skipped. A status word within a title counts only in a file without a known status column, since directory exports have `DirSyncEnabled` beside theirs.
+**Fix.** The first three are refused with their line and remedy, and the fourth is skipped. A status word within a title counts only in a file without a known status column, since directory exports have `DirSyncEnabled` beside theirs. [identity-6](identity-6.md) replaced that exception.
 
 **Limits.** A status in another language or in free text (`LEFT 1 Dec` under `Notes`, `Suspended (HR)` under `Account`), `Sign-in allowed`, and a `Locked` flag, which Okta and Active Directory set for minutes, are still ignored until `--active-if` names them. So is a heading among plain user names.
 

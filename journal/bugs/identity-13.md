@@ -1,0 +1,13 @@
+# identity-13: `invite` leaves a token for another `--device` valid
+
+Status: fixed
+
+Found by a model tester.
+
+**How it showed.** A misdirected tablet token enrolled after `invite --re-enroll`, which replaces all devices.
+
+**Cause.** A token voided only those with an equal `--device`.
+
+**Fix.** That of [control-5](control-5.md). A token with `--device tablet` still leaves the earlier one for the default device valid, so that a joiner can get both.
+
+**Test.** `devices::token_voids_the_earlier_ones_for_the_devices_that_it_replaces`, in weir-controller.
