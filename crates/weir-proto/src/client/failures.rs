@@ -207,10 +207,7 @@ impl Client {
                 && (self.network.is_link_silent(link) || now >= self.get_urgent_time(now, key));
             // A link whose RTT exceeds the heartbeat's timeout is silent in every round trip.
             let is_reply_due = self.network.links.get(link).is_none_or(|it| it.get_ping_age(now) > it.rtt() * 3 / 2);
-            if (is_failing
-                && is_reply_due
-                && self.network.is_online()
-                && self.network.get_overload_start(now).is_none())
+            if (is_failing && is_reply_due && self.network.is_online() && !self.network.is_link_queued(now, link))
                 || self.is_draining(build)
                 || self.network.has_faster_entry(now, link)
             {

@@ -90,9 +90,11 @@ impl Client {
         // Two builds of a new session could reach different connectors.
         let is_first_pending = state.token.is_none() && !state.builds.is_empty();
         // A further circuit would wait in the same queue.
-        let has_circuit = !state.builds.is_empty() || session.subflows.iter().any(|it| !self.is_draining(it.circuit));
+        let mut circuits = session.subflows.iter().map(|it| it.circuit).chain(state.builds.iter().copied());
+        let has_queued_circuit =
+            circuits.any(|it| !self.is_draining(it) && self.network.is_link_queued(now, self.circuits[it].link));
         if !state.retries.backoff.is_due(now)
-            || (has_circuit && self.network.get_overload_start(now).is_some())
+            || has_queued_circuit
             || !self.can_start_build(true)
             || is_first_pending
             || self.engine.is_rebuild_deferred(now, key)

@@ -3,8 +3,8 @@
 use weir_directory::Role;
 use weir_proto::client::SubflowStatistics;
 use weir_sim::{
-    AccessLink, Degradation, Expectation, Failure, Fault, HostId, Simulation, Source, StallPattern, StreamHandle,
-    StreamPlan, Topology,
+    AccessLink, Degradation, Direction, Expectation, Failure, Fault, HostId, Simulation, Source, StallPattern,
+    StreamHandle, StreamPlan, Topology,
 };
 
 use crate::support::*;
@@ -234,5 +234,48 @@ fn a_queue_of_seconds_before_all_links_causes_few_dials() -> TestResult {
         results.iter().all(|&(_, traffic_ratio, socket_count)| traffic_ratio <= 3.0 && socket_count <= 8),
         "{results:?}"
     );
+    Ok(())
+}
+
+/// A standing queue makes the client hold back dials and builds. Whatever then ends its links must also end that.
+#[test]
+fn a_queue_before_all_links_delays_no_recovery_from_their_failure() -> TestResult {
+    let mut late_cases = Vec::new();
+    for (seed, fault_index) in (0..6).flat_map(|seed| (0..4).map(move |index| (seed, index))) {
+        let (mut simulation, client) = start_simulation(create_topology(8), seed)?;
+        simulation.expectation = Expectation::Safety;
+        let handle = simulation.add_stream(StreamPlan::keystrokes(client, 0, millis(500), 400));
+        simulation.run_for(seconds(5))?;
+        simulation.inject_fault(Fault::Degrade(client, Degradation::Delay(millis(1100 + 100 * seed))))?;
+        simulation.run_for(seconds(4 + 5 * seed))?;
+        let mut relays = simulation.topology().select_hosts(Role::Relay);
+        relays.sort_by_key(|&relay| simulation.find_connections(client, relay).is_empty());
+        let timeout = match fault_index {
+            0 => simulation.inject_fault(Fault::ChangeAddress(client)).map(|()| seconds(20))?,
+            1 => relays[..3]
+                .iter()
+                .try_for_each(|&it| simulation.inject_fault(Fault::Pause(it)))
+                .map(|()| seconds(25))?,
+            2 => {
+                relays[..4].iter().try_for_each(|&relay| simulation.inject_fault(Fault::Drain(relay)))?;
+                simulation.run_for(seconds(30))?;
+                relays[..4].iter().try_for_each(|&relay| simulation.inject_fault(Fault::Crash(relay)))?;
+                seconds(3)
+            }
+            _ => {
+                simulation.inject_fault(Fault::Cut(client, Direction::Both))?;
+                simulation.run_for(seconds(30 + 9 * seed))?;
+                simulation.inject_fault(Fault::ChangeAddress(client))?;
+                simulation.inject_fault(Fault::Recover(client))?;
+                seconds(5)
+            }
+        };
+        let count_bytes = |it: &Simulation| it.get_stream(handle).client.as_ref().unwrap().delivered_bytes;
+        simulation.run_for(seconds(2))?;
+        let byte_count = count_bytes(&simulation);
+        simulation.run_for(timeout - seconds(2))?;
+        late_cases.extend((count_bytes(&simulation) == byte_count).then_some((seed, fault_index)));
+    }
+    assert_eq!(late_cases, [], "seeds and faults");
     Ok(())
 }

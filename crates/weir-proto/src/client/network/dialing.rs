@@ -162,7 +162,7 @@ impl Network {
         let may_defer = has_good_link && (self.entries.restart.is_running(now) || !demand.is_urgent);
         // Refusals without a round trip, as from a stopped proxy, would otherwise empty the budget at once.
         let late_at = late_at.max(if is_paired { Instant::ZERO } else { self.entries.dialed_at + MIN_DIAL_TIME / 3 });
-        let late_at = late_at.max(self.get_overload_dial_time());
+        let late_at = late_at.max(self.get_overload_dial_time(now));
         // A dial to a relay that has just restarted waits in a queue, to which each further one would add.
         let is_queued = self.select_dials().any(|(entry, _)| self.is_home(&entry.name));
         let late_at = late_at.max(if is_queued { self.entries.restart.expires_at() } else { Instant::ZERO });
@@ -170,8 +170,16 @@ impl Network {
     }
 
     /// During an overload, the intervals between dials double, in case other relays are faster. They are shorter while
-    /// nothing arrives, since the client may have moved to another network.
-    fn get_overload_dial_time(&self) -> Instant {
+    /// nothing arrives, since the client may have moved to another network. A client with no link to stay on does not wait.
+    fn get_overload_dial_time(&self, now: Instant) -> Instant {
+        let may_stay = |entry: &Entry| {
+            entry.state == EntryState::Active
+                && !self.is_isolated(now, &entry.name)
+                && self.is_link_queued(now, entry.link)
+        };
+        if !self.entries.list.iter().any(may_stay) {
+            return Instant::ZERO;
+        }
         let dialed_at = self.entries.dialed_at;
         let Some(start) = self.entries.overload_start.filter(|&start| start < dialed_at) else { return Instant::ZERO };
         let interval = CLIENT_LINK_TIMEOUT.min(dialed_at - start);
@@ -396,10 +404,6 @@ impl Network {
             self.entries.failed_dial_count += usize::from(!self.is_online());
             if now - link.created_at() < self.get_dial_time() {
                 self.attempts.refund_tokens(REFUSED_DIAL_REFUND);
-                // Without a link no pong can end an overload, and a refusal within the dial time has crossed no queue.
-                if self.links.iter().all(|(_, other)| !other.is_connected()) {
-                    self.entries.overload_start = None;
-                }
             }
         }
         let jitter = self.rng.random_range(1.0..2.0);

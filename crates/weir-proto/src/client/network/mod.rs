@@ -51,6 +51,10 @@ pub(super) const IDLE_HEARTBEAT: Duration = Duration::from_secs(25);
 const MIN_REPLACEMENT_SILENCE: Duration = Duration::from_secs(1);
 /// See [`Network::get_drain_time`].
 const DRAIN_FACTOR: u32 = 8;
+/// A queue explains a link's silence for this many of its round trips, which covers a lost packet and its retransmission.
+const QUEUE_SILENCE_FACTOR: u32 = 6;
+/// A pong that took longer has probably waited out an outage.
+const MAX_QUEUE_RTT: Duration = Duration::from_secs(5);
 
 pub(super) struct Network {
     pub directory: Arc<Directory>,
@@ -95,7 +99,7 @@ pub(super) struct Entries {
     last_rtt: Duration,
     /// When this client last had links, and all were silent.
     silent_at: Instant,
-    /// [`Network::get_overload_start`] as of the last tick. It outlasts the links.
+    /// [`Network::get_overload_start`] as of the last tick.
     overload_start: Option<Instant>,
     pub refusals: Refusals,
     /// Since a relay last admitted this client: how many dials have failed.
@@ -342,7 +346,8 @@ impl Network {
     }
 
     /// Returns since when pongs have come a second late and none in time. Dials, builds and queries would cross the same
-    /// queue, and the clients behind it would keep it full with them. An outage delivers no late pong.
+    /// queue, and the clients behind it would keep it full with them. An outage delivers no late pong, and ends
+    /// an overload once no link's silence can be a queue.
     pub fn get_overload_start(&self, now: Instant) -> Option<Instant> {
         let links = || self.links.iter().filter_map(|(_, link)| Some((link, link.get_latest_rtt()?)));
         // The lowest RTT of a link that was dialed through the queue includes it.
@@ -353,7 +358,19 @@ impl Network {
         // An idle link's last pong may have waited out an earlier outage.
         let newest = links().max_by_key(|(link, _)| link.get_answered_ping_time());
         let is_late = newest.is_some_and(|(link, rtt)| rtt >= get_limit(link));
-        self.entries.overload_start.or(is_late.then_some(now)).filter(|_| !has_timely_link)
+        let start = self.entries.overload_start.or(is_late.then_some(now)).filter(|_| !has_timely_link)?;
+        self.links.iter().any(|(_, link)| self.may_be_queued(now, link)).then_some(start)
+    }
+
+    fn may_be_queued(&self, now: Instant, link: &Link<CircuitKey>) -> bool {
+        let rtt = self.links.iter().filter_map(|(_, link)| link.get_latest_rtt()).max().unwrap_or_default();
+        let silence = link.get_ping_age(now).min(now - link.last_received_at());
+        link.is_connected() && silence < QUEUE_SILENCE_FACTOR * rtt.min(MAX_QUEUE_RTT)
+    }
+
+    /// Whether the link still delivers through an overload, so that a circuit or a link beside it would gain nothing.
+    pub fn is_link_queued(&self, now: Instant, id: LinkId) -> bool {
+        self.get_overload_start(now).is_some() && self.links.get(id).is_some_and(|link| self.may_be_queued(now, link))
     }
 
     /// How long spare links and circuits wait after a failure, while the repeated data needs a full access link.
