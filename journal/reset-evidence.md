@@ -43,6 +43,8 @@ the dials of its search, waited for a survivor's welcome, and asked for the repo
 
 The shortage's timeout went from 4.5 to 4.2 s after the dated failure, because checks on real processes had 0.5 s of margin and once
 missed it. The price: among exactly three relays, one that is away for 3.3 to 4 s can now cost the streams, 0.3 s sooner than before.
+A closed connector's row counts 4.1 s from the relays' date of the close. Counted from the session's failure, it took 4.1 s for an idle
+stream and 4.5 s for a busy one.
 
 ## Wrong guesses
 

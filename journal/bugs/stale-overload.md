@@ -1,6 +1,6 @@
 # stale-overload: an overload outlasts an outage, and delays the dial after it
 
-Status: partly fixed
+Status: fixed
 
 In simulator seed 910005815, a stream that opened 16 s after a proxy outage of 94 s was refused as `network_unavailable` after 4 s, without a dial. Seed 910093885 did the same after a crash of all relays.
 
@@ -8,6 +8,6 @@ In simulator seed 910005815, a stream that opened 16 s after a proxy outage of 9
 
 **Fix.** A dial that fails within the dial time ends the overload of a client without a connected link, because that refusal has crossed no queue. The traces of seeds 0 to 299 are unchanged.
 
-**Open.** If the outage drops packets instead, no dial fails early, and the next one can start up to 30 s after the outage. This follows from `get_overload_dial_time`; no seed has shown it. A dial for each waiting stream would end it, but would add to a shared queue, and was not tried.
+That left outages that drop packets, which a model tester then showed as [core-2](core-2.md). Its fix replaces this one.
 
 **Tests.** `an_overload_before_a_proxy_outage_delays_no_dial_after_it` and `an_overload_before_a_crash_of_all_relays_delays_no_dial_after_it` in the simulator.

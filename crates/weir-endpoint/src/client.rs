@@ -219,10 +219,9 @@ impl Client {
             account,
             rand::random(),
         );
-        let (process_files, predecessors) = state_directory.as_ref().map(|it| ProcessFiles::open(it.path())).unzip();
-        let now = Clock::default().now();
+        let mut process_files = state_directory.as_ref().map(|it| ProcessFiles::open(it.path()));
         node.set_process(rand::random());
-        predecessors.into_iter().flatten().for_each(|record| node.end_predecessor(now, record));
+        process_files.iter_mut().for_each(|files| files.end_predecessors(Clock::default().now(), &mut node));
         let mut worker = ClientWorker {
             process_files,
             groups: watch::Sender::new(node.groups().to_vec()),
@@ -548,7 +547,7 @@ impl Client {
         flush_resets(|| async { self.handle.call(reset_streams).await.unwrap_or(0) }).await;
         let save_record = |worker: &mut ClientWorker| {
             let node = &worker.endpoint.node;
-            Some(worker.process_files.take()?.save_record(node.create_final_record(), node.has_predecessors()))
+            Some(worker.process_files.take()?.save_record(node.create_final_record(), node.list_predecessors()))
         };
         if let Some(task) = self.handle.call(save_record).await.flatten() {
             let _ = task.await;
@@ -715,10 +714,11 @@ impl ClientWorker {
         }
         let fetched = state.directory.borrow().as_ref().filter(|it| it.version() > node.directory().version()).cloned();
         fetched.into_iter().for_each(|directory| node.set_directory(directory));
-        if let Some(files) = &self.process_files
+        if let Some(files) = &mut self.process_files
             && let Some(record) = node.take_changed_record()
         {
-            files.save_record(record, node.has_predecessors());
+            files.end_predecessors(now, node);
+            files.save_record(record, node.list_predecessors());
         }
         weir_runtime::publish_directory(&state.directory, node.directory());
         if *self.groups.borrow() != node.groups() {

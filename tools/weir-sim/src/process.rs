@@ -223,7 +223,7 @@ impl Simulation {
                 Machine::Relay(relay) => (relay.shared().get_directory(), Side::Service),
                 Machine::Client(client) => {
                     let records = self.process_records.entry(host).or_default();
-                    records.retain(|_| client.has_predecessors());
+                    records.retain(|record| client.list_predecessors().contains(&record.process));
                     records.push(client.create_process_record());
                     (Some(client.directory().clone()), Side::Client)
                 }

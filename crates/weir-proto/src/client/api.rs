@@ -1,7 +1,7 @@
 //! What a driver tells the client and asks of it, apart from streams and links: credentials, checks with a controller,
 //! the end of an earlier process, and what `weir status`, `weir ping` and a [`crate::diagnosis::PathMonitor`] show.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, collections::BTreeSet, sync::Arc, time::Duration};
 
 use weir_directory::{
     AdmissionError, Directory, Identity, Name, SignedHead, UnixSeconds, diagnosis::ClientReport, path::Path,
@@ -24,6 +24,8 @@ pub struct ProcessRecord {
     pub process: u64,
     /// In order, and each once.
     pub connectors: Vec<Name>,
+    /// The longest time for which one of them holds a stream after the process has ended.
+    pub lease: Duration,
 }
 
 #[derive(Debug, Clone)]
@@ -234,14 +236,14 @@ impl Client {
         self.process = process;
     }
 
-    /// Returns the record if it, or the result of [`Self::has_predecessors`], may have changed since the last call.
+    /// Returns the record if it, or the result of [`Self::list_predecessors`], may have changed since the last call.
     pub fn take_changed_record(&mut self) -> Option<ProcessRecord> {
         std::mem::take(&mut self.is_record_changed).then(|| self.create_process_record())
     }
 
-    /// Whether a connector has yet to learn of an [`Self::end_predecessor`].
-    pub fn has_predecessors(&self) -> bool {
-        self.sessions.values().any(|state| state.predecessor.is_some())
+    /// Lists the processes of whose [`Self::end_predecessor`] a connector has yet to learn.
+    pub fn list_predecessors(&self) -> Vec<u64> {
+        self.sessions.values().filter_map(|state| Some(state.predecessor?.0)).collect()
     }
 
     /// Like [`Self::create_process_record`], without the connectors that have acknowledged the end of every stream.
@@ -256,22 +258,31 @@ impl Client {
     fn create_record(&self, is_included: impl Fn(&Session) -> bool) -> ProcessRecord {
         let sessions =
             self.engine.sessions.iter().filter(|(key, it)| self.sessions[*key].token.is_some() && is_included(it));
-        let mut connectors: Vec<_> = sessions.filter_map(|(_, session)| session.peer.clone()).collect();
+        let sessions: Vec<_> = sessions.collect();
+        let directory = &self.network.directory;
+        let sites: BTreeSet<_> = sessions.iter().map(|(key, _)| &self.sessions[*key].route.site).collect();
+        let services = directory.contents().services.iter().filter(|(_, service)| sites.contains(&service.site));
+        let service_leases = services.filter_map(|(name, _)| directory.get_service_roaming_timeout(name.as_str()));
+        let leases = sessions.iter().map(|(_, session)| session.lease.duration()).chain(service_leases);
+        let lease = leases.chain(directory.get_network_roaming_timeout()).max().unwrap_or_default();
+        let mut connectors: Vec<_> = sessions.iter().filter_map(|(_, session)| session.peer.clone()).collect();
         connectors.sort_unstable();
         connectors.dedup();
-        ProcessRecord { process: self.process, connectors }
+        ProcessRecord { process: self.process, connectors, lease }
     }
 
     /// Builds a circuit to each connector of `record`, whose handshake says that the process has ended.
     pub fn end_predecessor(&mut self, now: Instant, record: ProcessRecord) {
         self.is_record_changed = true;
+        // A connector that was paused counts the lease from when it wakes.
+        let until = now + record.lease.max(Lease::DEFAULT.duration());
         for connector in record.connectors {
             let Some(entry) = self.network.directory.contents().connectors.get(connector.as_str()) else { continue };
             let route = Route { site: entry.site.clone(), isolation_key: 0 };
             let Some(key) = self.create_session(now, route, Vec::new()) else { return };
             self.engine.sessions[key].peer = Some(connector);
             let state = &mut self.sessions[key];
-            (state.predecessor, state.is_accepting) = (Some((record.process, now + Lease::DEFAULT.duration())), false);
+            (state.predecessor, state.is_accepting) = (Some((record.process, until)), false);
         }
     }
 }

@@ -194,6 +194,14 @@ impl Client {
         self.reroute_streams(now, key);
     }
 
+    /// Like [`Self::stop_accepting`], until the session works again.
+    pub(super) fn suspend_opens(&mut self, now: Instant, key: SessionKey) {
+        let state = &self.sessions[key];
+        let bypassed_at = state.bypassed_at.or(state.is_accepting.then_some(now));
+        self.stop_accepting(now, key);
+        self.sessions[key].bypassed_at = bypassed_at;
+    }
+
     /// Ends one build or subflow that has waited too long. Returns when to check again.
     pub(super) fn check_circuits(&mut self, now: Instant, key: SessionKey) -> Instant {
         for build in self.sessions[key].builds.clone() {
@@ -299,7 +307,7 @@ impl Client {
             }
         } else if is_connector_missing && has_no_subflow {
             // The connector is probably gone. Its streams wait for the reset rule, and new ones go to a replica.
-            self.stop_accepting(now, key);
+            self.suspend_opens(now, key);
         } else if !is_urgent {
             self.defer_review(now, key);
         }

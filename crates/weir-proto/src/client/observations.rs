@@ -249,7 +249,9 @@ impl ConnectorWatch {
             Presence::Lost { lost_at, is_closed } => Some((lost_at, is_closed)),
             _ => None,
         });
-        let closed_at = losses.clone().max().map(|(lost_at, _)| lost_at).filter(|_| losses.clone().all(|it| it.1));
+        // A status's age leaves out its way to this client.
+        let rtt = network.links.iter().filter_map(|(_, link)| link.min_rtt()).min().unwrap_or_default();
+        let closed_at = losses.clone().max().map(|it| it.0 - rtt / 2).filter(|_| losses.clone().all(|it| it.1));
         let is_recent = |it: &&ReplicaPeriod| now - it.signed_at < REPLICA_STATUS_INTERVAL * 3 / 2;
         let replica_since = self.replica_relays.values().filter(is_recent).map(|period| period.since).min();
         let start_times = [closed_at, replica_since].map(|since| since.filter(|_| is_absent));

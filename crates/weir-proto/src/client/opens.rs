@@ -106,7 +106,7 @@ impl Client {
         state.withdraw_at = has_alternative.then(|| state.withdraw_at.unwrap_or(now + RESUME_TIMEOUT));
         match state.withdraw_at {
             Some(time) if now >= time || state.watch.is_replica_only() => {
-                self.stop_accepting(now, key);
+                self.suspend_opens(now, key);
                 self.withdraw_opens(now, key);
                 Instant::NEVER
             }
@@ -119,7 +119,7 @@ impl Client {
         if self.sessions[key].token != Some(ended.token) {
             return;
         }
-        self.sessions[key].is_accepting = false;
+        self.sessions[key].retire();
         let streams = self.engine.sessions[key].streams.range(ended.stream_limit..).map(|(_, &stream)| stream);
         let is_opening =
             |&it: &StreamKey| self.engine.streams[it].phase == Phase::Opening && self.requests.contains_key(it);

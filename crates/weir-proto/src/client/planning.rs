@@ -54,7 +54,7 @@ impl Client {
         if self.sessions[key].watch.is_awaiting_connector(&self.network) {
             // Its streams wait for the reset rule, and new ones go to a replica.
             if self.sessions[key].is_accepting {
-                self.stop_accepting(now, key);
+                self.suspend_opens(now, key);
             }
             return if self.sessions[key].builds.is_empty() { Instant::NEVER } else { now + TIMEOUT_CHECK_INTERVAL };
         }

@@ -365,7 +365,7 @@ impl Client {
 
     /// Closes the session to new streams and moves away those whose `Open` never left.
     pub(super) fn reroute_streams(&mut self, now: Instant, session: SessionKey) {
-        self.sessions[session].is_accepting = false;
+        self.sessions[session].retire();
         for key in self.engine.get_stream_keys(session) {
             if self.requests.contains_key(key) && self.engine.streams[key].phase == Phase::Unsent {
                 self.restart_stream(now, key);
@@ -463,6 +463,8 @@ impl Client {
         if previous.as_ref().is_some_and(|it| it.version() == self.network.directory.version()) {
             return;
         }
+        // The record has the directory's leases.
+        self.is_record_changed = true;
         self.network.statuses.remove_unlisted(&self.network.directory);
         previous.iter().for_each(|previous| self.abandon_revoked_connectors(now, previous));
         for key in self.sessions.keys().filter(|&key| self.has_connector_left(key)).collect::<Vec<_>>() {

@@ -11,9 +11,9 @@ use super::{
 };
 use crate::{
     Instant,
-    endpoint::{CircuitKey, Session, SessionKey, timeouts::RESUME_TIMEOUT},
+    endpoint::{CircuitKey, Session, SessionKey, Subflow, timeouts::RESUME_TIMEOUT},
     link::LinkId,
-    wire::{Gossip, Lease, Outcome, Reason},
+    wire::{Gossip, HOP_COUNT, Lease, Outcome, Reason},
 };
 
 pub(super) struct SessionState {
@@ -23,6 +23,8 @@ pub(super) struct SessionState {
     pub token: Option<u64>,
     /// New streams may join.
     pub is_accepting: bool,
+    /// Since when new streams have avoided the session only because it did not work. It takes them again once it does.
+    pub bypassed_at: Option<Instant>,
     /// No stream has used the session yet. It has no standby, and ends with its circuit.
     pub is_prebuilt: bool,
     /// As of the last tick. Its link then has fewer heartbeats.
@@ -47,6 +49,11 @@ pub(super) struct SessionState {
 }
 
 impl SessionState {
+    /// No new stream joins again.
+    pub fn retire(&mut self) {
+        (self.is_accepting, self.bypassed_at) = (false, None);
+    }
+
     pub fn get_target<'a>(&'a self, session: &'a Session) -> SiteTarget<'a> {
         let (site, excluded_connectors) = (&self.route.site, &self.excluded_connectors);
         SiteTarget { site, excluded_connectors, connector: session.peer.as_ref() }
@@ -69,6 +76,7 @@ impl Client {
             excluded_connectors,
             token: None,
             is_accepting: true,
+            bypassed_at: None,
             is_prebuilt: false,
             is_quiet: false,
             builds: Vec::new(),
@@ -188,8 +196,11 @@ impl Client {
         let steps: [fn(&mut Self, Instant, SessionKey) -> Instant; _] = [
             Self::review_lease,
             Self::review_opens,
-            |Self { sessions, engine, requests, .. }: &mut Self, now, key| match sessions[key].token {
-                None => sessions[key].open_backoff.shed_opens(now, engine, requests, key),
+            |Self { sessions, engine, requests, network, .. }: &mut Self, now, key| match sessions[key].token {
+                None => {
+                    let rtt = network.links.iter().filter_map(|(_, link)| link.min_rtt()).min().unwrap_or_default();
+                    sessions[key].open_backoff.shed_opens(now, engine, requests, key, HOP_COUNT as u32 * rtt)
+                }
                 Some(_) => Instant::NEVER,
             },
             |client: &mut Self, now, key| client.endorsements.review_session(now, &mut client.engine, key),
@@ -205,8 +216,28 @@ impl Client {
         }
     }
 
+    /// A session that works again replaces those that its outage has caused. Otherwise each outage would add a session
+    /// and its circuits, for as long as one old stream lives.
+    fn review_bypass(&mut self, now: Instant, key: SessionKey) {
+        let (session, state) = (&self.engine.sessions[key], &mut self.sessions[key]);
+        if session.outage().is_some() || session.subflows.iter().all(Subflow::is_reported) {
+            state.bypassed_at = state.bypassed_at.or((state.is_accepting && state.token.is_some()).then_some(now));
+        } else if let Some(bypassed_at) = state.bypassed_at.take()
+            && !session.streams.is_empty()
+        {
+            state.is_accepting = true;
+            for other in self.routes[&state.route].clone() {
+                if other != key && self.sessions[other].created_at >= bypassed_at {
+                    self.sessions[other].retire();
+                    self.wake_session(other, now);
+                }
+            }
+        }
+    }
+
     /// Removes a session that nothing waits for, and applies the reset rule to one in an outage.
     fn review_lease(&mut self, now: Instant, key: SessionKey) -> Instant {
+        self.review_bypass(now, key);
         let (session, state) = (&self.engine.sessions[key], &mut self.sessions[key]);
         let is_awaited = session.is_awaited(now) || state.predecessor.is_some_and(|(_, until)| now < until);
         if is_awaited {
@@ -245,9 +276,11 @@ impl Client {
     /// Resets the session's streams. Those of which no byte has left start again.
     fn close_session(&mut self, now: Instant, key: SessionKey, reason: Reason) {
         self.withdraw_opens(now, key);
+        self.sessions[key].retire();
         let session = &mut self.engine.sessions[key];
         let has_connector_state = !matches!(reason, Reason::StreamUnknown | Reason::Refused(_));
-        if session.is_closed() || session.streams.is_empty() || !has_connector_state {
+        let is_awaited = !session.streams.is_empty() || session.has_unacknowledged_end();
+        if session.is_closed() || !is_awaited || !has_connector_state {
             return self.remove_session(now, key, reason);
         }
         session.state.close();

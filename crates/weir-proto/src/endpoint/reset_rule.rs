@@ -28,6 +28,8 @@ const HOLD_MARGIN: Duration = Duration::from_secs(2);
 pub(crate) const DATING_ERROR: Duration = Duration::from_secs(1);
 /// From the dated failure. Resumption needs a relay's return, so the rest of the 5 s is left for late timers and answers.
 const SHORTAGE_TIMEOUT: Duration = Duration::from_millis(4200);
+/// From the close, which a relay dates exactly.
+const CLOSED_CONNECTOR_TIMEOUT: Duration = Duration::from_millis(4100);
 const SILENT_CONNECTOR_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// What this end has gathered for one inferred row.
@@ -66,7 +68,7 @@ impl Observations {
     pub fn select_inferences(&self, failed_at: Instant) -> impl Iterator<Item = Inference> + use<> {
         let rows = [
             (self.relay_shortage, Reason::TooFewRelays, DATING_ERROR, SHORTAGE_TIMEOUT),
-            (self.closed_connector, Reason::ConnectorClosed, DATING_ERROR, RESUME_TIMEOUT),
+            (self.closed_connector, Reason::ConnectorClosed, Duration::ZERO, CLOSED_CONNECTOR_TIMEOUT),
             (self.silent_connector, Reason::ConnectorSilent, Duration::ZERO, SILENT_CONNECTOR_TIMEOUT + HOLD_MARGIN),
         ];
         rows.into_iter().filter_map(move |(evidence, reason, dating_error, timeout)| {
@@ -166,7 +168,7 @@ mod tests {
 
     #[test]
     fn a_closed_connector_resets_within_5_seconds_of_the_later_failure() {
-        for (closed_ms, expected_ms) in [(0, 104_500), (100_700, 104_500), (300_000, 303_500)] {
+        for (closed_ms, expected_ms) in [(0, 104_100), (100_700, 104_800), (300_000, 304_100)] {
             let observations = Observations { closed_connector: create_evidence(closed_ms), ..Default::default() };
             assert_eq!(select_default_reset(observations), (get_time(expected_ms), Reason::ConnectorClosed));
         }

@@ -102,6 +102,12 @@ fn an_overload_before_a_crash_of_all_relays_delays_no_dial_after_it() -> TestRes
     Ok(())
 }
 
+/// A starting relay refuses the session's first build at an RTT of 700 ms, and four opens wait for the second.
+#[test]
+fn one_refused_build_on_a_long_path_sheds_no_open() -> TestResult {
+    weir_sim::run_seed(920047026).map(drop)
+}
+
 #[test]
 fn the_checks_find_an_unexplained_interruption_and_excess_credit() -> TestResult {
     for (copy_count, expected) in [(0, "no fault touched"), (1, "CreditBalance")] {

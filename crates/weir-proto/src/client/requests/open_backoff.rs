@@ -58,22 +58,25 @@ impl OpenBackoff {
     }
 
     /// Refuses the opens that keep arriving while an overload delays the session's first circuit, since they would all
-    /// leave at once and prolong that overload. Returns when to check again.
+    /// leave at once and prolong that overload. `build_time` is what a circuit takes without one. Returns when to check again.
     pub fn shed_opens(
         &mut self,
         now: Instant,
         engine: &mut Engine,
         requests: &SecondaryMap<StreamKey, Request>,
         key: SessionKey,
+        build_time: Duration,
     ) -> Instant {
         if !self.has_busy_build {
             return Instant::NEVER;
         }
-        let get_expiry = |stream| Some((requests.get(stream)?.created_at + MAX_BUILD_WAIT, stream));
+        // One refusal, as by a relay that is starting, costs a further build.
+        let max_wait = MAX_BUILD_WAIT.max(2 * build_time);
+        let get_expiry = |stream| Some((requests.get(stream)?.created_at + max_wait, stream));
         let mut expiries: Vec<_> = engine.get_stream_keys(key).into_iter().filter_map(get_expiry).collect();
         expiries.sort_unstable();
         self.is_shedding |=
-            expiries.len() >= MIN_SHED_COUNT && expiries[expiries.len() - 1].0 - expiries[0].0 >= MAX_BUILD_WAIT;
+            expiries.len() >= MIN_SHED_COUNT && expiries[expiries.len() - 1].0 - expiries[0].0 >= max_wait;
         if !self.is_shedding {
             return Instant::NEVER;
         }

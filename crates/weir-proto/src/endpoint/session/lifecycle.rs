@@ -116,14 +116,15 @@ impl Session {
         // A far end that closed its circuit as `Finished` has no stream that waits for an `End`.
         let is_finished = self.outage().is_some_and(|outage| outage.cause.reason == Reason::Finished);
         let owes_signal = !self.streams.is_empty() || (self.has_unacknowledged_end() && !is_finished);
-        Lease::from(IDLE_LEASE).max(if owes_signal { self.lease } else { Lease::MIN })
+        Lease::from(IDLE_LEASE).max(if owes_signal { self.lease.max(self.ended_lease) } else { Lease::MIN })
     }
 }
 
 impl Engine {
     /// Returns the longest lease that a connector has granted for one of this client's streams.
     pub fn get_longest_lease(&self) -> Option<Lease> {
-        self.streams.values().filter_map(|stream| stream.lease).max()
+        let ended_leases = self.sessions.values().map(|session| session.ended_lease);
+        self.streams.values().filter_map(|stream| stream.lease).chain(ended_leases).max()
     }
 
     /// Applies [`select_reset`] to a session in an outage: resets each stream that is due, and parks the session when a

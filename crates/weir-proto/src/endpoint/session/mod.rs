@@ -113,6 +113,8 @@ pub(crate) struct Session {
     pub state: SessionState,
     /// For a stream that has none of its own yet. The connector decides it.
     pub lease: Lease,
+    /// The longest lease of a stream that has ended here. The far end holds the stream for that long without its `End`.
+    pub ended_lease: Lease,
     pub account: MemoryAccount,
     interactive_allowance: InteractiveBudget,
     memory: Holding,
@@ -304,6 +306,7 @@ impl Engine {
             routing: Routing::default(),
             state: SessionState::Connecting,
             lease: Lease::DEFAULT,
+            ended_lease: Lease::MIN,
             memory: account.create_holding(Lane::ALL.len() * MIN_LOG_SIZE + CONTROL_RESERVE_SIZE)?,
             account,
             interactive_allowance: InteractiveBudget::default(),

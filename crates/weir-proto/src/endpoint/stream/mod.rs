@@ -318,6 +318,9 @@ impl Engine {
         }
         self.report_closed(now, key, outcome);
         let stream = &mut self.streams[key];
+        if let Some(session) = stream.session.and_then(|session| self.sessions.get_mut(session)) {
+            session.ended_lease = session.ended_lease.max(stream.lease.unwrap_or(session.lease));
+        }
         stream.phase = Phase::Ended(outcome);
         stream.pending = Pending { end: true, ..Pending::default() };
         (stream.deadline, stream.ack_at, stream.reader) = (None, Instant::NEVER, ReaderMonitor::default());

@@ -146,6 +146,16 @@ fn a_connector_leaves_relays_that_are_cut_off_from_the_others() -> TestResult {
 mod known_issues {
     use super::*;
 
+    /// Relays see what they would if the connector had been killed. See `journal/bugs/history-12.md`.
+    #[test]
+    #[should_panic(expected = "ConnectorClosed")]
+    fn streams_survive_8_seconds_of_closed_links_at_their_site() {
+        let (mut simulation, _) = start_workload(create_topology(6), create_access_link(), 1).unwrap();
+        simulation.inject_fault(Fault::StopProxy(simulation.topology().select_hosts(Role::Connector)[0])).unwrap();
+        simulation.run_for(seconds(8)).unwrap();
+        assert_complete_after_recovery(&mut simulation, "8 s of closed links").unwrap();
+    }
+
     /// See `journal/bugs/partition-delay.md`.
     #[test]
     fn a_long_path_finds_a_connector_with_one_relay_during_a_partition() {

@@ -633,3 +633,69 @@ fn a_starved_client_keeps_its_streams_while_its_entry_relays_are_cut_off_from_th
     }
     Ok(())
 }
+
+#[test]
+fn a_session_that_resumes_takes_the_new_streams_again() -> TestResult {
+    for (seed, replica_count) in (0..8).zip([0, 1].into_iter().cycle()) {
+        let mut topology = create_topology(6);
+        topology.client_config.idle_circuit_timeout = seconds(900);
+        (0..replica_count).for_each(|_| _ = topology.add_connector(0, 0));
+        let (mut simulation, client) = start_simulation(topology, seed)?;
+        simulation.expectation = Expectation::Safety;
+        simulation.add_stream(StreamPlan::keystrokes(client, 0, seconds(200), 2));
+        let connectors = simulation.topology().select_hosts(Role::Connector);
+        for _ in 0..3 {
+            simulation.run_for(seconds(3))?;
+            for index in 0..12 {
+                simulation
+                    .add_stream(StreamPlan { start_delay: seconds(2 * index), ..StreamPlan::download(client, 0, 100) });
+            }
+            inject_faults(&mut simulation, &connectors, cut)?;
+            simulation.run_for(seconds(6 + seed))?;
+            inject_faults(&mut simulation, &connectors, Fault::Recover)?;
+            simulation.run_for(seconds(30))?;
+        }
+        let sessions = simulation.get_client(client).unwrap().create_snapshot(simulation.now()).sessions;
+        assert_eq!(sessions.len(), 1, "seed {seed}: {sessions:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn an_applications_reset_in_an_outage_reaches_a_service_whose_lease_is_longer_than_the_networks() -> TestResult {
+    for outage in [seconds(30), seconds(300)] {
+        let (mut simulation, client) = start_simulation(create_strict_topology(6), 1)?;
+        simulation.expectation = Expectation::Safety;
+        simulation.edit_directory(|contents| {
+            let mut service = contents.services.get(get_service_name(0).as_str()).unwrap().clone();
+            service.roaming_timeout = Some(seconds(3600));
+            contents.services.insert(get_service_name(0), service);
+        })?;
+        simulation.run_for(seconds(2))?;
+        let mut plan = StreamPlan::keystrokes(client, 0, seconds(3000), 2);
+        plan.client.abort_after = Some(seconds(8));
+        simulation.add_stream(plan);
+        simulation.run_for(seconds(5))?;
+        simulation.inject_fault(cut(client))?;
+        simulation.schedule_fault(outage, Fault::Recover(client));
+        simulation.run_for(outage + seconds(35))?;
+        let connector = simulation.topology().select_hosts(Role::Connector)[0];
+        assert_eq!(list_outcomes(&simulation, connector), [Some(Outcome::Reset(Reason::ApplicationReset))]);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_killed_clients_successor_ends_its_streams_at_any_time_within_their_lease() -> TestResult {
+    let mut topology = create_topology(3);
+    topology.connector_config.roaming_timeout = Some(seconds(3600));
+    let (mut simulation, client) = start_workload(topology, create_access_link(), 1)?;
+    for fault in [Fault::Crash(client), Fault::Recover(client), cut(client)] {
+        simulation.inject_fault(fault)?;
+    }
+    simulation.schedule_fault(seconds(1200), Fault::Recover(client));
+    simulation.run_for(seconds(1240))?;
+    let connector = simulation.topology().select_hosts(Role::Connector)[0];
+    assert_eq!(list_outcomes(&simulation, connector), create_resets(Reason::ClientRestarted));
+    Ok(())
+}

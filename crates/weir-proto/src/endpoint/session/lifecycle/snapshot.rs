@@ -24,6 +24,7 @@ impl Engine {
             next_stream_index,
             state,
             lease,
+            ended_lease: _,
             channels,
             deferred,
             last_break,
