@@ -95,7 +95,9 @@ def parse_arguments() -> argparse.Namespace:
     job_count = min(max(len(os.sched_getaffinity(0)) // 2, MIN_JOB_COUNT), MAX_JOB_COUNT)
     parser.add_argument("--jobs", type=int, default=job_count, help="scenarios at once (default: %(default)s)")
     parser.add_argument("--scenarios", nargs="+", choices=names, default=names, metavar="NAME", help=", ".join(names))
+    parser.add_argument("--skip", nargs="+", choices=names, default=[], metavar="NAME", help="scenarios to leave out")
     options = parser.parse_args()
+    options.scenarios = [name for name in options.scenarios if name not in options.skip]
     if not options.binary.is_file():
         parser.error(f"--binary {options.binary} does not exist; run `cargo build --release -p weir`")
     if "previous_release" in options.scenarios and not PREVIOUS_BINARY.is_file():

@@ -42,11 +42,10 @@ def run_endpoint_failures(harness: Harness, is_strict: bool) -> None:
     for action, role in harness.generator.sample(cases, len(cases)):
         client = harness.generator.choice(harness.get_clients())
         node = harness.network.nodes[client] if role == "client" else harness.get_hop(client, CONNECTOR_HOP)
-        clients = [client] if role == "client" else harness.select_clients(node)
-        others = [it for it in harness.get_clients() if role == "connector" and it not in clients]
-        others = [it for it in others if node.name in harness.network.read_connectors(it)]
+        clients = [client]
+        if role == "connector":
+            clients = [it for it in harness.get_clients() if node.name in harness.network.read_connectors(it)]
         with harness.record_fault(action, node.name, Outcome.RESET, clients) as fault:
-            fault.moved_clients = others
             if action == "drain":
                 fault.has_report, fault.timeout_seconds = False, DRAIN_SECONDS + DEADLINE_SECONDS
             elif not is_strict and (action, role) != ("kill", "connector"):

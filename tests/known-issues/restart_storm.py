@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """No stream may be lost when all relays restart on starved CPUs.
 
-Usage: restart_storm.py WEIR_BINARY [max_lost_streams=COUNT]
+Usage: restart_storm.py WEIR_BINARY
 """
 
 import json
@@ -17,7 +17,6 @@ MIN_CPU_COUNT = 4
 if len(os.sched_getaffinity(0)) < MIN_CPU_COUNT:
     print(f"it needs {MIN_CPU_COUNT} CPUs")
     sys.exit(77)
-options = dict(argument.split("=") for argument in sys.argv[2:])
 command = [Path(sys.argv[1]).with_name("weir-load"), "scenario", SCENARIO_PATH, "--variant", "seventh"]
 lines = subprocess.run(command, stdout=subprocess.PIPE, text=True).stdout.splitlines()
 results = [json.loads(line) for line in lines if line.startswith("{")]
@@ -25,4 +24,4 @@ if not results:
     sys.exit(2)
 lost_count = results[0]["figures"]["lost_streams"]
 print(f"{lost_count:.0f} streams were lost")
-sys.exit(lost_count > int(options.get("max_lost_streams", 0)))
+sys.exit(lost_count > 0)

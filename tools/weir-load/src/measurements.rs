@@ -130,6 +130,8 @@ pub struct Second {
     /// The time to open a stream on a ready circuit, minus the path's RTT in the region matrix.
     pub ready_open_excess: Histogram,
     pub other_open_time: Histogram,
+    /// From the decision to end a stream until it has finished, where it was decided.
+    pub close_time: Histogram,
     pub request_time: Histogram,
     /// From the time at which a video's frame or a small write was due until its last byte arrived.
     pub frame_delay: Histogram,
@@ -142,7 +144,7 @@ pub struct Second {
 }
 
 impl Second {
-    fn list_histograms(&mut self) -> [(&'static str, &mut Histogram); 16] {
+    fn list_histograms(&mut self) -> [(&'static str, &mut Histogram); 17] {
         [
             ("round_trip_ms", &mut self.round_trip),
             ("added_ms", &mut self.added),
@@ -154,6 +156,7 @@ impl Second {
             ("interruption_ms", &mut self.interruption_time),
             ("ready_open_excess_ms", &mut self.ready_open_excess),
             ("other_open_ms", &mut self.other_open_time),
+            ("close_ms", &mut self.close_time),
             ("request_ms", &mut self.request_time),
             ("frame_ms", &mut self.frame_delay),
             ("small_write_ms", &mut self.small_write_delay),

@@ -10,6 +10,8 @@ use rustix::process::Signal;
 use crate::{load::Load, scenario::*, support::*};
 
 const ARGUMENTS: &str = "--clients 4 --set connector.share_threads=true";
+/// The three clients together stay below the lowest rate to which an overloaded connector limits opens.
+const CLIENT_OPEN_RATE: u64 = 25;
 
 /// Twice gives each worker a thread and takes it away again, while clients 1 to 3 run bulk transfers and `open_options`.
 /// `finish_loads` gets their loads after each round.
@@ -41,11 +43,13 @@ fn move_workers(scenario: &mut Scenario<'_>, open_options: &str, mut finish_load
     assert_eq!(connector.read_events("link_closed").len() + connector.read_events("stream_interrupted").len(), 0);
 }
 
-/// The 75 opens per second are below the lowest rate to which an overloaded connector limits them, so none may fail.
+/// No open may fail.
 #[test]
 fn streams_continue_while_workers_leave_the_first_thread_and_return() {
     run_scenario(ARGUMENTS, |mut scenario| {
-        move_workers(&mut scenario, "--request-rate 25", |loads| _ = loads.map(Load::assert_success));
+        move_workers(&mut scenario, &format!("--request-rate {CLIENT_OPEN_RATE}"), |loads| {
+            _ = loads.map(Load::assert_success)
+        });
     });
 }
 
@@ -55,7 +59,15 @@ fn count_stream_outcomes(load: Load) -> (u64, u64) {
     let refused_count = report.classes.values().filter_map(|it| it.errors.get("open: SOCKS5 reply code 1")).sum();
     let outcomes: Vec<_> = report.classes.iter().map(|(class, it)| (class, it.aborted, &it.errors)).collect();
     assert!(report.count_errors() == refused_count && outcomes.iter().all(|it| it.1 == 0), "{outcomes:?}");
-    (report.classes.values().map(|it| it.finished).sum(), refused_count)
+    let finished_count: u64 = report.classes.values().map(|it| it.finished).sum();
+    let open_seconds =
+        report.seconds.iter().filter(|second| second.opened_count > 0 || !second.errors.is_empty()).count();
+    // The first and the last second are partial.
+    assert!(
+        finished_count >= CLIENT_OPEN_RATE * open_seconds.saturating_sub(2) as u64,
+        "{finished_count} in {open_seconds} s"
+    );
+    (finished_count, refused_count)
 }
 
 /// The open loops fill the CPUs. Once an open has waited 1.5 s, the connector and the client may refuse others.

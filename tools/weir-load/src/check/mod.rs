@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use jiff::Timestamp;
 use serde::Serialize;
+use weir_endpoint::Reason;
 
 pub(crate) use self::node_log::SocketIndex;
 pub use self::node_log::{BreakEvent, BreakKind, NodeLog};
@@ -188,9 +189,10 @@ impl<'a> Checker<'a> {
     fn check_events(&mut self, events: &[NodeEvent<'_>]) {
         // A client that repeats an open at a replica gives it another id. The first connector can report the break only
         // when the withdrawn open reaches it.
-        let mut reporters = events.iter().filter(|it| it.1.event == BreakKind::Interrupted).map(|it| it.0);
-        let is_withdrawn = reporters.next().is_some_and(|first| reporters.any(|name| name != first))
-            && events.iter().all(|(_, event)| event.confirmed_offset == 0 && self.join_record(event).is_none());
+        let withdrawal = Reason::OpenWithdrawn.to_string();
+        let is_withdrawn =
+            events.iter().any(|(_, event)| event.detail.as_ref().is_some_and(|it| it.starts_with(&withdrawal)))
+                && events.iter().all(|(_, event)| event.confirmed_offset == 0 && self.join_record(event).is_none());
         for (index, &(log_name, event)) in events.iter().enumerate() {
             let record = self.join_record(event);
             let (id, far_record) =

@@ -119,11 +119,13 @@ fn interrupted_open_needs_no_far_report_only_if_it_is_refused() {
 
 #[test]
 fn only_a_withdrawn_open_may_be_reported_late_by_the_far_node() {
-    for (has_records, confirmed_offset, expected_count) in [(false, 0, 0), (false, 1, 2), (true, 0, 2)] {
+    let cases = [(true, false, 0, 0), (false, false, 0, 2), (true, false, 1, 2), (true, true, 0, 2)];
+    for (is_withdrawn, has_records, confirmed_offset, expected_count) in cases {
         let violations = find_violations(|scenario| {
             scenario.records.retain(|_| has_records);
             scenario.logs[0].events.truncate(2);
             scenario.logs[1].events.drain(..2);
+            scenario.logs[1].events[1].detail = is_withdrawn.then(|| Reason::OpenWithdrawn.to_string().into());
             let events = scenario.logs.iter_mut().flat_map(|log| &mut log.events);
             events.for_each(|event| event.confirmed_offset = confirmed_offset);
         });

@@ -296,10 +296,12 @@ impl Stream<'_> {
         }
         // A client inside this process must keep running until the connector has acknowledged the close.
         drop(channel);
+        let closing_at = end_at.filter(|_| is_ending).unwrap_or_else(Instant::now);
         if let Some(mut reports) = reports {
             let wait_closed = async { while reports.changed().await.is_ok() {} };
             timeout(workload.timeout, wait_closed).await.map_err(|_| "close: timeout")?;
         }
+        generator.update_second(closing_at, |second| second.close_time.record(closing_at.elapsed()));
         Ok(Outcome::Finished)
     }
 
