@@ -38,13 +38,13 @@ fn a_shortage_resets_within_5_seconds_at_an_rtt_of_700_ms() -> TestResult {
 /// The client's answers are older than the connector's return when they arrive.
 #[test]
 fn streams_survive_a_restart_of_the_sites_proxy_behind_a_clients_queue() -> TestResult {
-    for (seed, delay_ms) in (0..12).zip([500, 700, 900, 1200].into_iter().cycle()) {
+    for (seed, delay_ms) in (0..12).zip([900, 1200, 1500, 1800].into_iter().cycle()) {
         let (mut simulation, client) = start_workload(create_topology(6), create_access_link(), seed)?;
         let connector = simulation.topology().select_hosts(Role::Connector)[0];
         simulation.inject_fault(Fault::Degrade(client, Degradation::Delay(millis(delay_ms))))?;
         simulation.run_for(seconds(6))?;
         simulation.inject_fault(Fault::StopProxy(connector))?;
-        simulation.schedule_fault(millis(1500), Fault::Recover(connector));
+        simulation.schedule_fault(millis(2500), Fault::Recover(connector));
         simulation.run_for(seconds(15))?;
         assert_complete_after_recovery(&mut simulation, &format!("seed {seed}"))?;
     }
