@@ -94,6 +94,7 @@ fn create_reports(directory: &Directory, nodes: &[Identity], users: &[Identity])
                 .collect(),
         };
         let create_session = |user: &Identity| SessionSummary {
+            device: None,
             identity: user.name().clone(),
             relays: [0, 17, 31].map(|offset| get_relay_name(offset + rng.random_range(0..12))).into(),
             rtt: Duration::from_secs_f64(0.03 + 0.7 * rng.random::<f64>().powi(6)),

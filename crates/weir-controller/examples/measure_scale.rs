@@ -135,6 +135,7 @@ async fn measure_views(network: &Network, controller: &Controller, technician_co
     let state = ReportedState { version: "0".parse().unwrap(), directory_version: directory.version(), report };
     for (connector_index, connector) in connectors.iter().enumerate() {
         let create_summary = |index| SessionSummary {
+            device: None,
             identity: format!("{}@example.com", scramble_index(index)).parse().unwrap(),
             relays: (0..3).map(|hop| format!("relay-{}", (index + hop) % RELAY_COUNT).parse().unwrap()).collect(),
             rtt: Duration::from_micros(index as u64),

@@ -1,13 +1,18 @@
-//! Stores the reports of relays and connectors, and derives the views of nodes, services and sessions from them.
+//! Stores the reports of relays and connectors, and derives the views of nodes and services from them.
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashSet},
     sync::atomic::Ordering,
+    time::Duration,
 };
 
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use sqlx::{Row, any::AnyRow};
-use weir_directory::{AdmissionError, Credential, Directory, Name, ServiceHealth, SessionSummary, UnixSeconds, encode};
+use serde::{Deserialize, Serialize};
+use sqlx::{AssertSqlSafe, Row, any::AnyRow};
+use tokio::sync::Semaphore;
+use weir_directory::{
+    AdmissionError, Credential, Directory, Name, ServiceHealth, SessionDevices, UnixSeconds, VerifyingKey, decode,
+    encode,
+};
 use weir_enrollment::{
     api::{REPORT_INTERVAL, ReportRequest, ReportedState},
     get_unix_seconds,
@@ -16,16 +21,15 @@ use weir_enrollment::{
 use crate::{
     account::Kind,
     controller::Controller,
-    database::{get_encoded, get_unsigned, select_rows, upsert_rows},
-    error::Error,
+    database::{get_unsigned, upsert_rows},
+    error::{Error, refuse_input},
+    session_reports::encode_sessions,
 };
 
 /// Seconds without a report after which a node counts as offline.
 const CONTACT_TIMEOUT: u64 = 3 * REPORT_INTERVAL.as_secs();
 /// Seconds that a new directory may take to reach a node.
 const DISTRIBUTION_TIMEOUT: u64 = 5;
-/// Seconds within which a connector reports its sessions again. A restored database holds older reports.
-const MAX_SESSION_AGE: u64 = 35;
 const PATH_RELAY_COUNT: usize = 3;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,7 +37,7 @@ const PATH_RELAY_COUNT: usize = 3;
 pub enum NodeHealth {
     Ok,
     NotEnrolled,
-    /// It is down, or cannot reach a controller.
+    /// It is down, or it is a relay that cannot reach a controller.
     Offline,
     Draining,
     /// It refuses streams, because it cannot write its audit log.
@@ -43,7 +47,7 @@ pub enum NodeHealth {
     Isolated,
     /// It lacks the newest directory.
     Outdated,
-    /// It polls, but has not reported yet, or the database cannot store its reports.
+    /// It has no recent report, and may be up: it polls, or it is a connector that the relays do not show to be gone.
     Unreported,
 }
 
@@ -88,22 +92,11 @@ pub struct ServiceEntry {
     pub connectors: BTreeMap<Name, ServiceState>,
 }
 
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct SessionEntry {
-    pub identity: Name,
-    pub site: Name,
-    pub connector: Name,
-    pub relays: Vec<Name>,
-    pub rtt_ms: f64,
-    pub stream_count: usize,
-    pub reported_at: UnixSeconds,
-}
-
 /// The names that need attention, by what is wrong with them.
 pub type Problems = BTreeMap<String, BTreeSet<Name>>;
 
 /// By node name, with the time of arrival.
-type Reports<T> = BTreeMap<Name, (UnixSeconds, T)>;
+pub(crate) type Reports<T> = BTreeMap<Name, (UnixSeconds, T)>;
 
 /// The topology and the nodes' reports at one time.
 pub(crate) struct Fleet<'a> {
@@ -111,14 +104,20 @@ pub(crate) struct Fleet<'a> {
     /// See [`crate::snapshot::Snapshot::history`].
     history: Vec<(u64, UnixSeconds)>,
     reports: Reports<ReportedState>,
-    /// The nodes that are up even if they have no recent report.
+    /// The nodes that may be up even if they have no recent report.
     unreported: HashSet<Name>,
     now: UnixSeconds,
 }
 
 impl Controller {
-    /// `credential` has a valid signature, and the caller holds its key. It takes no write lock.
-    pub(crate) async fn save_report(&self, credential: &Credential, request: ReportRequest) -> Result<(), Error> {
+    /// `credential` has a valid signature, and the caller holds its key. It takes no write lock, and one of
+    /// `queue_slots` for each row.
+    pub(crate) async fn save_report(
+        &self,
+        credential: &Credential,
+        bytes: &[u8],
+        queue_slots: &Semaphore,
+    ) -> Result<(), Error> {
         let Credential { name, role, keys, .. } = credential;
         let is_listed = || self.get_snapshot().directory.get_node(name.as_str()) == Some((*role, *keys));
         // The refusal keeps the node from trying another replica, so it needs a current directory.
@@ -129,59 +128,60 @@ impl Controller {
         if !is_listed() {
             return Err(AdmissionError::NotListed.into());
         }
-        let sessions = request.sessions.map(|sessions| ("session_reports", encode(&sessions)));
-        let (mut connection, _turn) = self.database.acquire_writer().await?;
-        for (table, report) in sessions.into_iter().chain([("node_reports", encode(&request.state))]) {
+        let request = SessionDevices::decode_message(bytes, |it: &mut ReportRequest| {
+            it.sessions.as_deref_mut().unwrap_or_default()
+        });
+        let ReportRequest { state, sessions } =
+            request.ok_or_else(|| refuse_input(None, "the request is malformed"))?;
+        let save_row = async |table, report: Vec<u8>| {
+            let _queue_slot = queue_slots.acquire().await;
+            let (mut connection, _turn) = self.database.acquire_writer().await?;
             upsert_rows(&mut connection, table, &["name", "received_at", "report"], &[report], |query, report| {
-                query.bind(credential.name.as_str()).bind(get_unix_seconds() as i64).bind(report)
+                query.bind(name.as_str()).bind(get_unix_seconds() as i64).bind(report)
             })
-            .await?;
+            .await
+        };
+        save_row("node_reports", encode(&state)).await?;
+        let Some(sessions) = sessions else { return Ok(()) };
+        if let Err(error) = self.save_final_contacts(name, &sessions).await {
+            tracing::error!(event = "request_failed", endpoint = "report", %error);
         }
-        Ok(())
+        save_row("session_reports", encode_sessions(&sessions)).await
     }
 
     pub(crate) async fn load_fleet<'a>(&self, directory: &'a Directory) -> Result<Fleet<'a>, Error> {
-        let (reports, mut unreported) =
-            (self.load_reports("node_reports").await?, self.poll_contacts.list_polling_nodes());
+        let reports = self.load_reports("node_reports", |bytes| decode(bytes)).await?;
+        let mut unreported = self.poll_contacts.list_polling_nodes();
         unreported.retain(|name| self.has_database_failed.load(Ordering::Relaxed) || !reports.contains_key(name));
-        Ok(Fleet {
-            directory,
-            history: self.get_snapshot().history.clone(),
-            reports,
-            unreported,
-            now: get_unix_seconds(),
-        })
+        unreported.extend(self.poll_contacts.list_outdated_nodes(Duration::from_secs(CONTACT_TIMEOUT)));
+        let history = self.get_snapshot().history.clone();
+        let mut fleet = Fleet { directory, history, reports, unreported, now: get_unix_seconds() };
+        fleet.unreported.extend(fleet.list_attached_connectors());
+        Ok(fleet)
     }
 
-    /// Lists the sessions that have `name` as their identity, site, connector or a relay.
-    pub(crate) async fn list_sessions(&self, name: Option<&Name>) -> Result<Vec<SessionEntry>, Error> {
-        let directory = &self.get_snapshot().directory;
-        let (fleet, mut entries) = (self.load_fleet(directory).await?, Vec::new());
-        for (connector, (reported_at, sessions)) in self.load_reports::<Vec<SessionSummary>>("session_reports").await? {
-            let entry = directory.contents().connectors.get(connector.as_str());
-            let is_recent = fleet.get_recent_report(&connector).is_some() && fleet.now <= reported_at + MAX_SESSION_AGE;
-            let Some(entry) = entry.filter(|_| is_recent) else { continue };
-            entries.extend(sessions.into_iter().map(|SessionSummary { identity, relays, rtt, stream_count }| {
-                let (site, connector, rtt_ms) =
-                    (entry.site.clone(), connector.clone(), rtt.as_micros() as f64 / 1000.0);
-                SessionEntry { identity, site, connector, relays, rtt_ms, stream_count, reported_at }
-            }));
+    /// Notes that the holder of `key` is up, although its protocol lets it neither poll nor report.
+    pub(crate) fn record_outdated_node(&self, key: VerifyingKey) {
+        let snapshot = self.get_snapshot();
+        let relays = snapshot.contents().relays.iter().map(|(name, relay)| (name, relay.keys));
+        let connectors = snapshot.contents().connectors.iter().map(|(name, connector)| (name, connector.keys));
+        if let Some((name, _)) = relays.chain(connectors).find(|(_, keys)| keys.is_some_and(|it| it.signing == key)) {
+            self.poll_contacts.record_outdated_node(name);
         }
-        if let Some(name) = name {
-            entries.retain(|it| [&it.identity, &it.site, &it.connector].contains(&name) || it.relays.contains(name));
-        }
-        entries.sort_by(|first, second| first.identity.cmp(&second.identity));
-        Ok(entries)
     }
 
     /// Leaves out a report that another release stored in another format. The node's next one replaces it.
-    async fn load_reports<T: DeserializeOwned>(&self, table: &'static str) -> Result<Reports<T>, Error> {
+    pub(crate) async fn load_reports<T>(
+        &self,
+        table: &'static str,
+        decode_report: fn(&[u8]) -> Option<T>,
+    ) -> Result<Reports<T>, Error> {
         let parse_row = |row: &AnyRow| {
             let (name, received_at) = (row.try_get::<String, _>("name")?, get_unsigned(row, "received_at")?);
-            Ok(name.parse().ok().zip(get_encoded(row, "report").ok().map(|report| (received_at, report))))
+            Ok(name.parse().ok().zip(decode_report(row.try_get("report")?).map(|report| (received_at, report))))
         };
-        let rows = select_rows(&mut *self.database.pool.acquire().await?, table, parse_row).await?;
-        Ok(rows.into_iter().flatten().collect())
+        let rows = sqlx::query(AssertSqlSafe(format!("SELECT * FROM {table}"))).fetch_all(&self.database.pool).await?;
+        rows.iter().map(parse_row).filter_map(Result::transpose).collect()
     }
 }
 
@@ -276,7 +276,16 @@ impl Fleet<'_> {
         results
     }
 
-    fn get_recent_report(&self, name: &Name) -> Option<&(UnixSeconds, ReportedState)> {
+    /// Returns the connectors that have a link to a relay. With no report from any relay, each of them may have one.
+    fn list_attached_connectors(&self) -> Vec<Name> {
+        let relays: Vec<_> = self.directory.enrolled_relays().map(|(name, _)| self.get_recent_report(name)).collect();
+        let is_unknown = !relays.is_empty() && relays.iter().all(Option::is_none);
+        let peers: HashSet<_> = relays.into_iter().flatten().flat_map(|(_, it)| it.report.peer_rtts.keys()).collect();
+        let connectors = self.directory.contents().connectors.iter().map(|(name, _)| name);
+        connectors.filter(|name| is_unknown || peers.contains(name)).cloned().collect()
+    }
+
+    pub fn get_recent_report(&self, name: &Name) -> Option<&(UnixSeconds, ReportedState)> {
         let report = self.reports.get(name).filter(|(received_at, _)| self.now < received_at + CONTACT_TIMEOUT);
         report.filter(|_| self.directory.get_node(name.as_str()).is_some())
     }

@@ -74,6 +74,8 @@ impl Drop for PollGuard<'_> {
 #[derive(Default)]
 pub(crate) struct PollContacts {
     contacts: watch::Sender<HashMap<Name, Contact>>,
+    /// When each node that speaks an earlier protocol last sent a request.
+    outdated_nodes: watch::Sender<HashMap<Name, Instant>>,
     /// Of the newest entry that a relay is known to hold.
     replicated_version: AtomicU64,
     /// Of the latest catch-up.
@@ -108,6 +110,16 @@ impl PollContacts {
             .filter(|(_, contact)| contact.is_polling())
             .map(|(name, _)| name.clone())
             .collect()
+    }
+
+    pub fn record_outdated_node(&self, name: &Name) {
+        self.outdated_nodes.send_modify(|nodes| _ = nodes.insert(name.clone(), Instant::now()));
+    }
+
+    /// Returns the nodes whose requests have been refused for their protocol within `max_age`.
+    pub fn list_outdated_nodes(&self, max_age: Duration) -> Vec<Name> {
+        let nodes = self.outdated_nodes.borrow();
+        nodes.iter().filter(|(_, time)| time.elapsed() < max_age).map(|(name, _)| name.clone()).collect()
     }
 
     /// A catch-up begins, so each relay must show its copy again.

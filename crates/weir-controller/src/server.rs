@@ -252,6 +252,7 @@ impl Caller<'_> {
             ACCESS_PATH => self.respond("access", NODE_REQUEST_TIMEOUT, self.handle_access(request)).await,
             ADMIN_PATH => self.respond("admin", ADMIN_TIMEOUT, self.handle_admin(request)).await,
             path if path.starts_with("/v1/") => {
+                self.controller.record_outdated_node(self.tls_key);
                 let message = "this node runs a release with protocol 1 or 2, and the controller uses protocol 3; \
                                upgrade weir on this node, which keeps its enrollment";
                 let refusal = refuse_input(None, message);
@@ -384,9 +385,8 @@ impl Caller<'_> {
         if signed.credential.role == Role::Client {
             return Err(AdmissionError::WrongRole.into());
         }
-        let request = read_body(request, MAX_REPORT_SIZE).await?;
-        let _queue_slot = self.shared.report_writes.acquire().await;
-        self.controller.save_report(&signed.credential, request).await
+        let bytes = read_bytes(request, MAX_REPORT_SIZE).await?;
+        self.controller.save_report(&signed.credential, &bytes, &self.shared.report_writes).await
     }
 
     async fn handle_access(&self, request: Request) -> Result<(), Error> {
@@ -439,8 +439,12 @@ fn read_version(request: &Request) -> Option<Name> {
     request.headers().get(USER_AGENT)?.to_str().ok()?.strip_prefix(USER_AGENT_PREFIX)?.parse().ok()
 }
 
-async fn read_body<T: DeserializeOwned>(request: Request, max_size: usize) -> Result<T, Refusal> {
+async fn read_bytes(request: Request, max_size: usize) -> Result<Bytes, Refusal> {
     let body = Limited::new(request.into_body(), max_size).collect().await;
-    let bytes = body.map_err(|error| refuse_input(None, format!("cannot read the request: {error}")))?.to_bytes();
+    Ok(body.map_err(|error| refuse_input(None, format!("cannot read the request: {error}")))?.to_bytes())
+}
+
+async fn read_body<T: DeserializeOwned>(request: Request, max_size: usize) -> Result<T, Refusal> {
+    let bytes = read_bytes(request, max_size).await?;
     weir_directory::decode(&bytes).ok_or_else(|| refuse_input(None, "the request is malformed"))
 }

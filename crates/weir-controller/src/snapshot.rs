@@ -9,6 +9,7 @@ use weir_directory::{
 
 use crate::{
     account::{Account, Accounts, Subject},
+    device_names::FormerDevice,
     entry::{AccountRecord, Delivery, LogEntry, Marks, Recovery},
     error::Error,
     key_file::KeyFile,
@@ -42,6 +43,8 @@ pub(crate) struct Snapshot {
     pub scim: Resources,
     /// Oldest first. The access record must cover them.
     pub connector_periods: OrdMap<Name, Vec<EnrollmentPeriod>>,
+    /// By technician, oldest first. The access record still names them.
+    pub former_devices: OrdMap<Name, Vec<FormerDevice>>,
     pub recovery: Option<Arc<Recovery>>,
     pub blocks: Vector<BlockSummary>,
     /// The version and issue time of `directory`, of the recent ones, and of the one before those.
@@ -81,6 +84,7 @@ impl Snapshot {
             subjects: OrdMap::new(),
             scim: Resources::default(),
             connector_periods: OrdMap::new(),
+            former_devices: OrdMap::new(),
             recovery: None,
             blocks: Vector::new(),
             history: Vec::new(),
@@ -200,6 +204,7 @@ impl Snapshot {
             }
             self.subjects.extend(subject.map(|subject| (subject, name.clone())));
             self.scim.update_memberships(previous.as_deref(), account.as_deref());
+            self.record_former_devices(name, previous.as_deref(), account.as_deref());
             self.update_connector_periods(name, account.as_deref(), entry.version);
             for grant in previous.iter().flat_map(|it| &it.grants) {
                 self.grant_expiries.remove(&(grant.expires_at, name.clone()));

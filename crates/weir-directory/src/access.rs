@@ -14,11 +14,16 @@ pub struct Accessor {
     pub device: Name,
 }
 
+impl Accessor {
+    pub fn format_device(keys: &crate::PublicKeys) -> Name {
+        let device = format!("key-{}", data_encoding::HEXLOWER.encode(&keys.signing.0[..6]));
+        device.parse().expect("hexadecimal digits are valid in a name")
+    }
+}
+
 impl From<&Credential> for Accessor {
     fn from(credential: &Credential) -> Self {
-        let key = crate::encode(&credential.keys.signing);
-        let device = format!("key-{}", data_encoding::HEXLOWER.encode(&key[..6]));
-        Self { user: credential.name.clone(), device: device.parse().expect("hexadecimal digits are valid in a name") }
+        Self { user: credential.name.clone(), device: Self::format_device(&credential.keys) }
     }
 }
 

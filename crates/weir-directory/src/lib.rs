@@ -56,7 +56,7 @@ pub use mesh::{Mesh, Placement};
 pub use name::{Name, NameError};
 pub use ports::{PortRange, PortRangeError, Protocol, format_port_ranges};
 pub use record::{Record, UnknownRecordError};
-pub use report::{NodeReport, SessionSummary};
+pub use report::{NodeReport, SessionDevices, SessionSummary};
 pub use resolution::PortError;
 pub use service::{Service, ServiceHealth, TargetAddress};
 pub use signed::{Signable, Signed};

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{Name, ServiceHealth};
 
@@ -33,4 +33,32 @@ pub struct SessionSummary {
     pub relays: Vec<Name>,
     pub rtt: Duration,
     pub stream_count: usize,
+    /// As in [`crate::access::Accessor`]. Version 0.3.0 sends none, so it follows the message: see [`SessionDevices`].
+    #[serde(skip)]
+    pub device: Option<Name>,
+}
+
+/// The `device` of each session in a list.
+#[derive(Serialize, Deserialize)]
+pub struct SessionDevices(Vec<Name>);
+
+impl SessionDevices {
+    /// Returns `None` unless there are sessions, and each has a device.
+    pub fn extract(sessions: &[SessionSummary]) -> Option<Self> {
+        let devices: Option<Vec<_>> = sessions.iter().map(|session| session.device.clone()).collect();
+        devices.filter(|devices| !devices.is_empty()).map(Self)
+    }
+
+    /// Decodes a message that may be followed by the devices of the sessions that `select_sessions` returns.
+    pub fn decode_message<T: DeserializeOwned>(
+        bytes: &[u8],
+        select_sessions: impl FnOnce(&mut T) -> &mut [SessionSummary],
+    ) -> Option<T> {
+        let (mut message, suffix) = postcard::take_from_bytes(bytes).ok()?;
+        if !suffix.is_empty() {
+            let (Self(devices), sessions) = (crate::decode_prefix(suffix)?, select_sessions(&mut message));
+            sessions.iter_mut().zip(devices).for_each(|(session, device)| session.device = Some(device));
+        }
+        Some(message)
+    }
 }

@@ -55,6 +55,25 @@ impl Controller {
         let mut connection = self.access.acquire_connection(&self.database).await?;
         self.access.track_failure(save_batch(&mut connection, &credential.name, &entry.site, &batch).await)
     }
+
+    /// Records a contact at `time` for each user and device in `devices`, which is sorted and has no duplicate.
+    pub(crate) async fn save_device_contacts(&self, devices: &[(&str, &str)], time: u64) -> Result<(), Error> {
+        let _write_lock = self.access.write_lock.lock().await;
+        let mut connection = self.access.acquire_connection(&self.database).await?;
+        let save_rows = async {
+            let mut transaction = connection.begin().await?;
+            for chunk in split_rows(devices) {
+                let mut query = create_upsert(UPSERT_REPORTS, chunk.len());
+                for (user, device) in chunk {
+                    query = query.bind(*user).bind(*device).bind("contact").bind("");
+                    query = query.bind(to_column(time)).bind(Vec::<u8>::new());
+                }
+                query.execute(&mut *transaction).await?;
+            }
+            Ok(transaction.commit().await?)
+        };
+        self.access.track_failure(save_rows.await)
+    }
 }
 
 async fn save_batch(

@@ -1,6 +1,6 @@
 //! Lists the access record, with the periods for which it is incomplete.
 
-use std::{cmp::Reverse, sync::Arc};
+use std::{cmp::Reverse, collections::HashMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use sqlx::{AnyConnection, AssertSqlSafe, Row};
@@ -72,8 +72,21 @@ impl Controller {
         {
             return Err(refuse_input(None, message).into());
         }
-        self.access.track_failure(load_rows(&mut connection, &snapshot, filter).await)
+        let (rows, is_truncated) = self.access.track_failure(load_rows(&mut connection, &snapshot, filter).await)?;
+        let rows = tokio::task::spawn_blocking(move || insert_device_names(rows, &snapshot));
+        Ok((rows.await.expect("a lookup does not panic"), is_truncated))
     }
+}
+
+fn insert_device_names(mut rows: Vec<AccessRow>, snapshot: &Snapshot) -> Vec<AccessRow> {
+    let mut names = HashMap::new();
+    for row in &mut rows {
+        let (Some(user), Some(device)) = (&row.user, &mut row.device) else { continue };
+        let entry = names.entry((user.as_str(), std::mem::take(device)));
+        device.clone_from(entry.or_insert_with_key(|(user, id)| snapshot.format_device_name(user, id)));
+    }
+    drop(names);
+    rows
 }
 
 /// Describes a name in `filter` that neither the network nor the record has, for which no rows would mean "nobody".

@@ -56,7 +56,8 @@ CREATE TABLE IF NOT EXISTS access_gaps (
     PRIMARY KEY (connector, process, first_sequence)
 );
 
--- The newest report of each device on each topic: its release, its path to a site, and a few errors.
+-- The newest report of each device on each topic: its release, its path to a site, and a few errors. The topic
+-- `contact` has no report, and the time at which a connector last listed a session that has since gone.
 CREATE TABLE IF NOT EXISTS client_reports (
     user_name TEXT NOT NULL,
     device TEXT NOT NULL,

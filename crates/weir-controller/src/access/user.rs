@@ -15,8 +15,8 @@ use crate::{
     controller::Controller,
     database::{get_encoded, get_unsigned},
     error::{Error, refuse_input},
-    fleet::SessionEntry,
     identities::IdentitySummary,
+    session_reports::{SessionEntry, get_device_key},
 };
 
 /// Errors and the last contact are looked for among this many of the newest streams.
@@ -68,8 +68,9 @@ impl Controller {
             identities = self.list_identities().await?;
         }
         let identity = find_technician(identities, name)?;
-        let mut sessions = self.list_sessions(Some(name)).await?;
-        sessions.retain(|session| session.identity == *name);
+        let (snapshot, mut reports) = (self.get_snapshot(), self.load_session_reports().await?);
+        reports.values_mut().for_each(|(_, sessions)| sessions.retain(|session| session.identity == *name));
+        let format_device = |id: &str| snapshot.format_device_name(name.as_str(), id);
         let filter = AccessFilter { user: Some(name.clone()), limit: RECENT_STREAM_COUNT, ..AccessFilter::default() };
         let (mut devices, mut paths, mut failure_times) = (BTreeMap::new(), Vec::new(), BTreeMap::new());
         let mut record_contact = |device: String, time: UnixSeconds, release: Option<ClientRelease>| {
@@ -82,6 +83,10 @@ impl Controller {
             let newest = failure_times.entry((service, reason)).or_insert(time);
             *newest = time.max(*newest);
         };
+        for (reported_at, sessions) in reports.values() {
+            sessions.iter().for_each(|it| record_contact(format_device(get_device_key(it).1), *reported_at, None));
+        }
+        let sessions = self.select_current_sessions(reports).await?;
         for row in self.list_accesses(filter).await?.0 {
             let (Some(device), Some(service)) = (row.device, row.service) else { continue };
             let time = row.ended_at_ms.unwrap_or(row.started_at_ms) / 1000;
@@ -95,7 +100,8 @@ impl Controller {
         }
         let query = sqlx::query("SELECT * FROM client_reports WHERE user_name = $1").bind(name.as_str());
         for row in query.fetch_all(&mut *self.access.acquire_connection(&self.database).await?).await? {
-            let (device, time): (String, _) = (row.try_get("device")?, get_unsigned(&row, "recorded_at")? / 1000);
+            let (device, time): (String, _) =
+                (format_device(row.try_get("device")?), get_unsigned(&row, "recorded_at")? / 1000);
             record_contact(device.clone(), time, None);
             match get_encoded(&row, "report") {
                 Ok(ClientReport::Release(release)) => record_contact(device, time, Some(release)),
@@ -107,7 +113,7 @@ impl Controller {
                     let failed_at = time.saturating_sub(error.age_seconds.into());
                     record_failure(error.service.to_string(), error.reason.to_string(), failed_at);
                 }
-                // Another release has stored it, and the client's next report replaces it.
+                // It is a contact alone, or another release has stored it and the client's next report replaces it.
                 Err(_) => {}
             }
         }
@@ -117,8 +123,8 @@ impl Controller {
         errors.sort_by_key(|error| Reverse(error.failed_at));
         errors.truncate(MAX_ERROR_COUNT);
         paths.sort_by_key(|path| Reverse(path.measured_at));
-        let contacts = devices.values().map(|it| it.last_contact_at).chain(sessions.iter().map(|it| it.reported_at));
-        let last_contact_at = contacts.max();
+        let last_contact_at = devices.values().map(|it| it.last_contact_at).max();
+        devices.remove("");
         Ok(UserDetails { identity, last_contact_at, devices: devices.into_values().collect(), sessions, paths, errors })
     }
 }

@@ -10,7 +10,7 @@ use serde::Serialize;
 use weir_directory::{Name, access::UnixMilliseconds, diagnosis::PathDiagnosis};
 
 use super::{
-    api::{AccessFilter, AccessRow, AdminReply, DeviceEntry, ErrorEntry, UserDetails},
+    api::{AccessFilter, AccessRow, AdminReply, DeviceEntry, ErrorEntry, NodeEntry, UserDetails},
     output::{TableRow, format_json, format_optional, format_rows},
 };
 use crate::{
@@ -19,6 +19,7 @@ use crate::{
     fleet::format_variant,
     identities::format_time,
     identities::join_names,
+    session_reports::Presence,
 };
 
 const CSV_HEADER: [&str; 13] = [
@@ -177,7 +178,7 @@ impl TableRow for SegmentRow {
     }
 }
 
-pub(super) fn format_user(details: &UserDetails, is_json: bool) -> String {
+pub(super) fn format_user(details: &UserDetails, nodes: &[NodeEntry], is_json: bool) -> String {
     fn format_section<T: TableRow>(rows: &[T]) -> Option<String> {
         (!rows.is_empty()).then(|| format_rows(rows, false))
     }
@@ -189,7 +190,11 @@ pub(super) fn format_user(details: &UserDetails, is_json: bool) -> String {
         "{}: {}, {}\ngroups        {}\nexpires       {}\nlast contact  {}\n",
         identity.name,
         format_variant(identity.state),
-        if sessions.is_empty() { "no session" } else { "online" },
+        match Presence::determine(!sessions.is_empty(), nodes) {
+            Presence::Online => "online",
+            Presence::Offline => "no session",
+            Presence::Unknown => "sessions unknown, because a connector is unreported",
+        },
         if identity.groups.is_empty() { "none".into() } else { join_names(&identity.groups) },
         format_optional(identity.expires_at.map(format_time)),
         last_contact_at.map_or("none on record".into(), format_time),

@@ -13,9 +13,10 @@ pub use crate::{
     account::{AdminRole, Kind},
     audit::{AuditFilter, AuditVerification},
     entry::{AuditEntry, Recovery},
-    fleet::{NodeEntry, NodeHealth, Problems, ServiceEntry, ServiceState, SessionEntry},
+    fleet::{NodeEntry, NodeHealth, Problems, ServiceEntry, ServiceState},
     identities::{DeviceSummary, GrantSummary, IdentityState, IdentitySummary, Invitee, Roster},
     invitation::{InviteReply, InviteRequest, IssuedToken},
+    session_reports::SessionEntry,
     staff::{SyncReply, SyncRequest},
     topology::{Change, Loss},
 };

@@ -216,7 +216,10 @@ impl AdminRun<'_> {
             AdminReply::Nodes(entries) => format_rows(&entries, self.is_json),
             AdminReply::Services(entries) => format_rows(&entries, self.is_json),
             AdminReply::Sessions(entries) => format_rows(&entries, self.is_json),
-            AdminReply::User(details) => super::access::format_user(&details, self.is_json),
+            AdminReply::User(details) => match self.send_request(AdminRequest::ListNodes).await?.reply {
+                AdminReply::Nodes(nodes) => super::access::format_user(&details, &nodes, self.is_json),
+                _ => return Err(Error::UnexpectedReply),
+            },
             AdminReply::Problems(problems) => format_status(&status, &problems, self.is_json),
             _ if self.is_json => format_json(&status),
             _ => confirmation.unwrap_or_default() + "\n",

@@ -28,6 +28,7 @@ mod roaming_timeout;
 mod roles;
 mod scim;
 mod staff;
+mod status;
 mod storage_faults;
 mod support;
 mod token_groups;

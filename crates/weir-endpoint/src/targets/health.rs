@@ -34,12 +34,20 @@ impl HealthMonitor {
         for (service, dialer, address) in probes {
             let (results, permits) = (results.clone(), permits.clone());
             let probe_forever = async move {
+                let mut logged_error = None;
                 loop {
                     let permit = permits.acquire().await;
                     let interval = sleep(dialer.target.health_check_interval.unwrap_or(DEFAULT_INTERVAL));
                     match dialer.connect(&address, None, Purpose::Probe).await.map(drop) {
                         Err(ConnectError::Shortage(_) | ConnectError::NoPort(_)) => {}
-                        result => drop(results.lock().insert(service.clone(), result)),
+                        result => {
+                            let error = result.as_ref().err().map(ToString::to_string);
+                            if let Some(error) = error.as_ref().filter(|_| error != logged_error) {
+                                tracing::warn!(event = "service_probe_failed", %service, %error);
+                            }
+                            logged_error = error;
+                            results.lock().insert(service.clone(), result);
+                        }
                     }
                     drop(permit);
                     interval.await;

@@ -95,6 +95,31 @@ impl Diagnosis {
         Self::new(Reason::UnknownService.code(), message)
     }
 
+    /// The connector gives one reason for a failed lookup and a failed connect.
+    pub(crate) fn for_unreachable_host(service: &Name, subject: impl Display) -> Self {
+        let message = format!(
+            "{subject} of {service} has no address at its site or accepts no connection, while the service's other \
+             hosts may work; check the name and the port, and then tell the host's operator."
+        );
+        Self::new(Reason::ServiceDown.code(), message)
+    }
+
+    pub(crate) fn for_missing_host(service: &Name) -> Self {
+        let message = format!(
+            "The service {service} has no default host and TCP port, so its name alone cannot be checked; run \
+             `weir doctor HOST:PORT` with one of its hosts."
+        );
+        Self::new(Reason::ServiceNotConfigured.code(), message)
+    }
+
+    pub(crate) fn for_silent_host(service: &Name) -> Self {
+        let message = format!(
+            "The site of {service} is online, but the connection to the service timed out, so its host is off, \
+             overloaded or behind a firewall; tell the service's operator."
+        );
+        Self::new(Reason::Timeout.code(), message)
+    }
+
     pub(crate) fn from_port_error(error: PortError) -> Self {
         Self::new(Reason::UnknownService.code(), format!("The host {error}."))
     }

@@ -10,7 +10,7 @@ use tokio::{
     io::AsyncWriteExt,
     time::{Instant, sleep, timeout},
 };
-use weir_directory::{AdmissionError, DOMAIN_SUFFIX, Destination, Directory, GroupId, Name, Protocol};
+use weir_directory::{AdmissionError, DOMAIN_SUFFIX, Destination, Directory, GroupId, Name, Protocol, Service};
 use weir_endpoint::{Client, ClientStatus, LookupError, Measurement, Reason, ReportKind, StreamError};
 use weir_transport::DialError;
 
@@ -87,11 +87,36 @@ pub async fn explain_refusal(client: &Client, service: &Name, reason: Reason) ->
             return explain_outage(client, &status);
         }
     }
-    if reason == Reason::Denied {
-        explain_denial(client, service).await
-    } else {
-        Diagnosis::from_reason(service, reason)
+    let has_many_hosts = find_service(client, service).is_some_and(|entry| !entry.has_single_host());
+    match reason {
+        Reason::Denied => explain_denial(client, service).await,
+        Reason::ServiceDown if has_many_hosts => Diagnosis::for_unreachable_host(service, "This host"),
+        _ => Diagnosis::from_reason(service, reason),
     }
+}
+
+/// Like [`explain_refusal`], for a probe of `destination`, or else of the service's own name.
+async fn explain_probe_failure(
+    client: &Client,
+    service: &Name,
+    destination: Option<&Destination>,
+    reason: Reason,
+) -> Diagnosis {
+    let host = destination.filter(|it| it.to_service_name().is_none());
+    match (reason, find_service(client, service), host) {
+        (Reason::ServiceDown, Some(entry), Some(host)) if !entry.has_single_host() => {
+            Diagnosis::for_unreachable_host(service, format_args!("The host {host}"))
+        }
+        (Reason::ServiceNotConfigured, Some(entry), None) if !entry.has_default_host() => {
+            Diagnosis::for_missing_host(service)
+        }
+        (Reason::Timeout, ..) if client.ping(service).await.is_ok() => Diagnosis::for_silent_host(service),
+        _ => explain_refusal(client, service, reason).await,
+    }
+}
+
+fn find_service(client: &Client, name: &Name) -> Option<Service> {
+    client.get_directory().contents().services.get(name.as_str()).cloned()
 }
 
 async fn explain_denial(client: &Client, service: &Name) -> Diagnosis {
@@ -171,7 +196,7 @@ pub async fn diagnose_client(
     let results = join_all(hosts.iter().map(|host| probe_service(client, host))).await;
     if let Some((service, error)) = services.iter().zip(results).find_map(|(name, result)| Some((name, result.err()?)))
     {
-        return explain_refusal(client, service, error.reason).await;
+        return explain_probe_failure(client, service, destination.as_ref(), error.reason).await;
     }
     if route.has_small_segments {
         return Diagnosis::for_small_segments();

@@ -1,6 +1,6 @@
 //! Describes the connector for `weir admin` and for metrics.
 
-use weir_directory::{NodeReport, SessionSummary};
+use weir_directory::{NodeReport, SessionSummary, access::Accessor};
 
 use super::{ConnectorShared, SessionHandle};
 
@@ -40,13 +40,16 @@ impl ConnectorShared {
     }
 }
 
+/// Leaves out a session whose client is not known to be reachable, since a report counts as a contact.
 fn summarize_session(handle: &SessionHandle) -> Option<SessionSummary> {
     let state = handle.0.lock();
-    let session = state.engine.sessions.get(state.key).filter(|session| !session.subflows.is_empty())?;
-    Some(SessionSummary {
+    let session = state.engine.sessions.get(state.key)?;
+    let is_reachable = !session.is_parked() && session.subflows.iter().any(|subflow| !subflow.is_suspect());
+    is_reachable.then(|| SessionSummary {
         identity: state.signed_credential.credential.name.clone(),
         relays: session.routing.relays.clone(),
         rtt: session.rtt(),
         stream_count: session.streams.len(),
+        device: Some(Accessor::format_device(&state.signed_credential.credential.keys)),
     })
 }

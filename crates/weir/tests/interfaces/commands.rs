@@ -715,3 +715,15 @@ mod known_issues {
         connect.service.take_error().unwrap().expect("the stream is open 4 s after the output closed");
     }
 }
+
+#[test]
+fn show_follows_a_laptop_that_sleeps_with_an_open_stream() {
+    let fixture = Fixture::start(&[]);
+    let _tunnel = fixture.open_tunnel(Interface::Forward);
+    let is_online = || fixture.network.run_admin(&["show", "client-0"]).contains("online");
+    wait_until("the session is reported", is_online);
+    fixture.get_client_node().pause();
+    wait_until("the session is no longer listed", || !is_online());
+    fixture.get_client_node().resume();
+    wait_until("the session is listed again", is_online);
+}

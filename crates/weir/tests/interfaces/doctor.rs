@@ -185,3 +185,38 @@ fn support_bundle_has_the_events_and_no_secret() {
     assert!(read_error(&mut doctor).contains("already exists"));
     assert_eq!(fs::read_to_string(&path).unwrap(), text);
 }
+
+#[test]
+fn failure_of_one_host_is_not_blamed_on_its_service() {
+    let fixture = Fixture::start(&[]);
+    let (connector, port) = (fixture.network.get_node("connector-0"), fixture.app.address().port());
+    let settings = fs::read_to_string(&connector.config).unwrap();
+    fs::write(
+        &connector.config,
+        settings.replacen("[connector]\n", "[connector]\nallowed_networks = ['127.0.0.1/32']\n", 1),
+    )
+    .unwrap();
+    connector.send_signal(rustix::process::Signal::HUP);
+    connector.wait_for_events("services_reloaded", 1);
+    let path = fixture.network.admin_config.with_file_name("topology.toml");
+    let mut topology = fs::read_to_string(&path).unwrap();
+    let site = fixture.network.run_admin(&["services", "--json"]).parse::<Value>().unwrap()[0]["site"].take();
+    for (name, host) in [("plant", "127.0.0.0/30"), ("wiki", "127.0.0.9")] {
+        topology += &format!(
+            "[[service]]\nname = '{name}'\nsite = {site}\nhosts = ['{host}']\nport = 1\nports = ['{port}']\n\
+             [[policy]]\ngroups = ['technicians']\nservices = ['{name}']\n"
+        );
+    }
+    fs::write(&path, topology).unwrap();
+    fixture.network.run_admin(&["apply", path.to_str().unwrap(), "--yes"]);
+    let create_doctor = |target: &str| fixture.client.create_command(&["doctor", target]);
+    let target = format!("127.0.0.1:{port}");
+    wait_until("the host works", || create_doctor(&target).output().unwrap().status.success());
+    assert_diagnosis(create_doctor("127.0.0.1:1"), "service_down", "The host 127.0.0.1:1 of plant");
+    assert_diagnosis(create_doctor("plant"), "service_not_configured", "weir doctor HOST:PORT");
+
+    wait_until("the log says why wiki is down", || {
+        let has_cause = |it: &Value| it["service"] == "wiki" && it["error"].to_string().contains("allowed_networks");
+        connector.read_events("service_probe_failed").iter().any(has_cause)
+    });
+}

@@ -14,7 +14,7 @@ use super::{
     route::{Parameters, Route},
     session::ConsoleSession,
 };
-use crate::{fleet::format_variant, identities::format_time};
+use crate::{fleet::format_variant, identities::format_time, session_reports::Presence};
 
 const STYLE: &str = include_str!("style.css");
 const ICON_URL: &str = "data:image/svg+xml,%3Csvg xmlns='http://www.w3.org/2000/svg' viewBox='0 0 24 24'%3E\
@@ -147,6 +147,14 @@ pub fn render_state(state: impl Serialize) -> Html {
         _ => Tone::Warning,
     };
     render_badge(tone, label)
+}
+
+pub fn render_presence(presence: Presence) -> Html {
+    match presence {
+        Presence::Online => render_badge(Tone::Good, "online"),
+        Presence::Offline => html! { span .muted { "offline" } },
+        Presence::Unknown => render_badge(Tone::Warning, "unknown"),
+    }
 }
 
 pub fn render_notice(tone: Tone, content: Html) -> Html {

@@ -23,6 +23,7 @@ use weir_controller::{
 };
 use weir_directory::{
     Authority, Directory, Identity, LogFile, NodeReport, Role, Scope, SessionSummary, StateDirectory,
+    access::{AccessBatch, AccessEntry, AccessEvent, Accessor, StreamAccess},
 };
 use weir_enrollment::{
     Error, LogCopy,
@@ -306,6 +307,20 @@ pub async fn run_command(context: &AdminContext, arguments: Vec<PathBuf>) -> Res
     Ok(String::from_utf8(output).unwrap())
 }
 
+/// The opening of a stream to `ssh`, `age_ms` ago.
+pub fn create_stream_event(stream_index: u64, age_ms: u64) -> AccessEvent {
+    let (service, destination, end) = ("ssh".parse().unwrap(), None, None);
+    AccessEvent::Stream(StreamAccess {
+        session_token: 1,
+        session_id: 1,
+        stream_index,
+        service,
+        destination,
+        age_ms,
+        end,
+    })
+}
+
 pub struct Node {
     pub state_directory: StateDirectory,
     pub identity: Identity,
@@ -363,19 +378,41 @@ impl Node {
     /// Reports one session for each of `names`.
     pub async fn report_sessions(&self, names: &[&str]) {
         let create_session = |name: &&str| SessionSummary {
+            device: None,
             identity: name.parse().unwrap(),
             relays: Vec::new(),
             rtt: Duration::ZERO,
             stream_count: 1,
         };
-        self.send_report_with(Some(names.iter().map(create_session).collect())).await;
+        self.send_report_with(Some(names.iter().map(create_session).collect()), &[]).await;
+    }
+
+    /// Describes a session of this device.
+    pub fn create_session(&self) -> SessionSummary {
+        let Accessor { user, device } = self.identity.credential().into();
+        let relays = vec!["relay-0".parse().unwrap()];
+        SessionSummary { identity: user, relays, rtt: Duration::ZERO, stream_count: 1, device: Some(device) }
+    }
+
+    /// Delivers this connector's record of each event, at the present time.
+    pub async fn send_access_events(&self, events: Vec<(&Node, AccessEvent)>) {
+        let now = weir_enrollment::get_unix_seconds() * 1000;
+        let create_entry = |(device, event): (&Node, _)| AccessEntry {
+            recorded_at: now,
+            accessor: device.identity.credential().into(),
+            event,
+        };
+        let entries = events.into_iter().map(create_entry).collect();
+        let batch = AccessBatch { process: now * 1000, complete_until: now, entries, ..AccessBatch::default() };
+        weir_enrollment::send_access_batch(&create_dialer(), &self.identity, None, &batch).await.unwrap();
     }
 
     pub async fn send_report(&self) {
-        self.send_report_with(None).await;
+        self.send_report_with(None, &[]).await;
     }
 
-    async fn send_report_with(&self, sessions: Option<Vec<SessionSummary>>) {
+    /// `peers` are the nodes to which this one has a link.
+    pub async fn send_report_with(&self, sessions: Option<Vec<SessionSummary>>, peers: &[&str]) {
         let report = NodeReport {
             is_synchronized: true,
             is_draining: false,
@@ -385,7 +422,7 @@ impl Node {
             linked_relay_count: 1,
             services: Vec::new(),
             address_probes: Default::default(),
-            peer_rtts: Default::default(),
+            peer_rtts: peers.iter().map(|name| (name.parse().unwrap(), Duration::ZERO)).collect(),
         };
         let state =
             ReportedState { version: "1".parse().unwrap(), directory_version: self.directory.version(), report };

@@ -116,8 +116,6 @@ impl View<'_> {
                 td colspan="4" { (outcome) }
             };
         }
-        let user = row.user.as_deref().and_then(|user| user.parse().ok());
-        let device_name = user.zip(row.device.as_ref()).and_then(|(user, device)| self.find_device_name(&user, device));
         let duration = row.ended_at_ms.map(|end| match end.saturating_sub(row.started_at_ms) {
             milliseconds @ ..120_000 => format!("{:.1} s", milliseconds as f64 / 1000.0),
             milliseconds => format!("{} min", milliseconds / 60_000),
@@ -125,7 +123,7 @@ impl View<'_> {
         html! {
             td { (started_at) }
             td { (render_record_link(row.user.as_deref(), Route::Person)) }
-            td title=[&row.device] { (render_optional(device_name.map(|it| it.as_str()).or(row.device.as_deref()))) }
+            td { (render_optional(row.device.as_ref())) }
             td .wrap {
                 (render_record_link(row.service.as_deref(), Route::Service))
                 @if let Some(destination) = &row.destination { " " small { (destination) } }

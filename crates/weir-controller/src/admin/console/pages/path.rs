@@ -18,7 +18,7 @@ const MAX_MARKED_AGE: u64 = 120;
 
 impl View<'_> {
     pub(super) fn render_paths(&self, details: &UserDetails, nodes: &[NodeEntry]) -> Html {
-        let UserDetails { identity, sessions, paths, .. } = details;
+        let UserDetails { sessions, paths, .. } = details;
         let now = get_unix_seconds();
         let mut sites: Vec<_> = sessions.iter().map(|session| session.site.as_str()).collect();
         sites.sort_unstable();
@@ -32,28 +32,27 @@ impl View<'_> {
             @if sites.is_empty() { p .empty { "No connector reports a session, and no transfer has been measured." } }
             @for site in sites {
                 @let site_paths: Vec<_> = paths.iter().filter(|path| path.site == site).collect();
-                // A session does not name its device, so only a sole device's verdict is marked on its path.
-                @let current = site_paths.first().filter(|it| site_paths.len() == 1 && now < it.measured_at + MAX_MARKED_AGE);
                 .session {
                     @for session in sessions.iter().filter(|session| session.site.as_str() == site) {
+                        @let path = site_paths.iter().find(|path| session.device.as_ref() == Some(&path.device));
+                        @let current = path.filter(|path| now < path.measured_at + MAX_MARKED_AGE);
                         (render_session(session, nodes, current.map(|path| &path.diagnosis)))
                     }
                     @if sessions.iter().all(|session| session.site.as_str() != site) {
                         .title { h3 { "Site " (site) } small { "No session now" } }
                     }
-                    @for path in &site_paths { (self.render_verdict(&identity.name, path)) }
+                    @for path in &site_paths { (self.render_verdict(path)) }
                     @if site_paths.is_empty() { small { "No transfer has lasted long enough to tell what limits it." } }
                 }
             }
         }
     }
 
-    fn render_verdict(&self, user: &Name, path: &PathEntry) -> Html {
-        let device = self.find_device_name(user, &path.device).map_or(path.device.as_str(), Name::as_str);
+    fn render_verdict(&self, path: &PathEntry) -> Html {
         let is_network_limit = Bottleneck::SEGMENTS[..3].iter().any(|segment| is_limit(&path.diagnosis, *segment));
         let verdict = html! {
             strong { (path.verdict) } br;
-            small { "Measured " (render_age(Some(path.measured_at))) " by the device " (device) }
+            small { "Measured " (render_age(Some(path.measured_at))) " by the device " (path.device) }
         };
         let render_row = |[direction, segment, numbers @ ..]: [String; 6]| {
             html! {
@@ -115,7 +114,7 @@ fn render_session(session: &SessionEntry, nodes: &[NodeEntry], diagnosis: Option
             }
         }
         ol .path aria-label="Path" {
-            li .node { strong { "Client" } small { "technician" } }
+            li .node { strong { "Client" } small { (session.device.as_deref().unwrap_or("unknown device")) } }
             @for (index, name) in hops.iter().enumerate() { (render_hop(index)) (render_node(name)) }
         }
     }

@@ -13,6 +13,7 @@ use crate::{
     },
     error::Error,
     fleet::format_variant,
+    session_reports::Presence,
 };
 
 const ONLINE: &str = "online";
@@ -41,6 +42,7 @@ impl View<'_> {
         let request = AdminRequest::List { kind: Some(Kind::Technician) };
         let mut people = query!(self, request, AdminReply::Identities(people) => people);
         let sessions = query!(self, AdminRequest::ListSessions { name: None }, AdminReply::Sessions(it) => it);
+        let nodes = query!(self, AdminRequest::ListNodes, AdminReply::Nodes(nodes) => nodes);
         let online: HashSet<_> = sessions.iter().map(|session| &session.identity).collect();
         people.retain(|person| {
             let has_state = |state| match state {
@@ -56,10 +58,7 @@ impl View<'_> {
         let render_row = |person: &IdentitySummary| {
             html! {
                 td { (render_link(&Route::Person(person.name.clone()), &person.name)) }
-                td {
-                    @if online.contains(&person.name) { (render_badge(Tone::Good, ONLINE)) }
-                    @else { span .muted { "offline" } }
-                }
+                td { (render_presence(Presence::determine(online.contains(&person.name), &nodes))) }
                 td { (render_state(person.state)) }
                 td .wrap { (render_groups(&person.groups)) }
                 td .number { (person.device_count) }

@@ -1,6 +1,5 @@
 //! One technician, and the revocation of a technician or a device.
 
-use data_encoding::HEXLOWER;
 use maud::{Html, html};
 use weir_directory::Name;
 use weir_enrollment::api::Refusal;
@@ -8,11 +7,14 @@ use weir_enrollment::api::Refusal;
 use super::{View, audit::AUDIT_TITLES, query};
 use crate::{
     admin::{
-        api::{AccessFilter, AdminReply, AdminRequest, DeviceSummary, ErrorEntry, IdentityState, UserDetails},
+        api::{
+            AccessFilter, AdminReply, AdminRequest, DeviceSummary, ErrorEntry, IdentityState, NodeEntry, UserDetails,
+        },
         authorization::Principal,
         console::{Reply, html::*, route::Route},
     },
     error::Error,
+    session_reports::Presence,
 };
 
 const RECENT_ROW_COUNT: u32 = 10;
@@ -27,12 +29,12 @@ impl View<'_> {
         let request = AdminRequest::GetAudit { name: Some(name.clone()), limit: RECENT_ROW_COUNT };
         let audit = query!(self, request, AdminReply::Audit(entries) => entries);
         let filter = AccessFilter { user: Some(name.clone()), limit: RECENT_ROW_COUNT, ..AccessFilter::default() };
-        let device_titles = ["Device", "State", "Version", "System", "Last contact", "Expires", "Key", "#Action"];
+        let device_titles = ["Device", "State", "Version", "System", "Last contact", "Expires", "#Action"];
         let device_rows = devices.iter().map(|device| self.render_device(device, &details));
         let error_rows = details.errors.iter().map(render_error);
         let audit_rows = audit.iter().rev().map(|entry| self.render_audit_row(entry));
         let body = html! {
-            (self.render_summary(&details))
+            (self.render_summary(&details, &nodes))
             (render_card("Sessions", None, self.render_paths(&details, &nodes)))
             (render_card("Devices", None, render_table(&device_titles, device_rows, "No device is enrolled or invited.")))
             (render_card("Recent failures", None, render_table(&["Last", "Service", "Reason"], error_rows, "None is on record.")))
@@ -48,18 +50,21 @@ impl View<'_> {
             .ok_or_else(|| Refusal::NotFound(format!("no technician is named {name}")))
     }
 
-    fn render_summary(&self, UserDetails { identity, sessions, last_contact_at, .. }: &UserDetails) -> Html {
+    fn render_summary(
+        &self,
+        UserDetails { identity, sessions, last_contact_at, .. }: &UserDetails,
+        nodes: &[NodeEntry],
+    ) -> Html {
         let name = &identity.name;
         let services = self.snapshot.contents().services.iter();
         let service_count = services.filter(|(service, _)| self.is_authorized(name, service)).count();
-        let connection = if sessions.is_empty() { (Tone::Neutral, "offline") } else { (Tone::Good, "online") };
         let groups = html! {
             @if identity.groups.is_empty() { span .muted { "none" } }
             (render_groups(&identity.groups))
             @for grant in &identity.grants { small { " " (grant.group) " ends " (render_age(Some(grant.expires_at))) } }
         };
         let facts = [
-            ("Connection", render_badge(connection.0, connection.1)),
+            ("Connection", render_presence(Presence::determine(!sessions.is_empty(), nodes))),
             ("State", render_state(identity.state)),
             ("Last contact", render_age(*last_contact_at)),
             ("Groups", groups),
@@ -78,16 +83,8 @@ impl View<'_> {
         }
     }
 
-    /// The controller knows a device by its name, and a connector's records by the start of its key.
-    pub(super) fn find_device_name(&self, user: &Name, record_id: &str) -> Option<&Name> {
-        let prefix = HEXLOWER.decode(record_id.strip_prefix("key-")?.as_bytes()).ok()?;
-        let mut devices = self.snapshot.get_account(user)?.devices.iter();
-        devices.find(|it| it.keys.is_some_and(|keys| keys.signing.0.starts_with(&prefix))).map(|it| &it.name)
-    }
-
     fn render_device(&self, device: &DeviceSummary, details: &UserDetails) -> Html {
-        let mut records = details.devices.iter();
-        let record = records.find(|record| self.find_device_name(&device.name, &record.device) == Some(&device.device));
+        let record = details.devices.iter().find(|record| record.device == device.device.as_str());
         let release = record.and_then(|record| record.release.as_ref());
         html! {
             td { strong { (device.device) } }
@@ -96,7 +93,6 @@ impl View<'_> {
             td { (render_optional(release.map(|it| &it.operating_system))) }
             td { (render_age(record.map(|it| it.last_contact_at).max(device.last_contact_at))) }
             td { (render_age(device.expires_at)) }
-            td { code { (render_optional(record.map(|it| &it.device))) } }
             td .number {
                 @if self.check_revocation(&device.name, Some(device.device.clone())).is_ok() {
                     a .danger href=(Route::Revocation(device.name.clone()).format_url("device", &device.device))

@@ -1,0 +1,101 @@
+//! What `status`, `show` and `access` derive from the nodes' reports.
+
+use std::time::Duration;
+
+use serde_json::{Value, json};
+use weir_directory::SessionSummary;
+use weir_enrollment::{Client, get_unix_seconds};
+
+use crate::support::{postgresql::PostgreSql, *};
+
+fn list_fields(rows: &Value, key: &str) -> Vec<String> {
+    rows.as_array().unwrap().iter().filter_map(|row| Some(row[key].as_str()?.into())).collect()
+}
+
+async fn check_last_contact(database: Option<String>) {
+    let network = Network::start_with(1, |config| config.database = database).await;
+    let (connector, ada, bo) =
+        (network.add_node("york-0").await, network.add_node("ada").await, network.add_node("bo").await);
+    let events = vec![(&ada, create_stream_event(0, 3_600_000)), (&bo, create_stream_event(1, 3_600_000))];
+    connector.send_access_events(events).await;
+    let reported_at = get_unix_seconds();
+    connector.send_report_with(Some(vec![ada.create_session(), ada.create_session()]), &[]).await;
+    let online = network.query_admin("show ada").await;
+    assert!(online["last_contact_at"].as_u64().unwrap() >= reported_at, "{online}");
+    assert_eq!(online["devices"][0]["last_contact_at"], online["last_contact_at"]);
+
+    // A connector of version 0.3.0 names no device.
+    connector.send_report_with(Some(vec![SessionSummary { device: None, ..bo.create_session() }]), &[]).await;
+    connector.send_report_with(Some(Vec::new()), &[]).await;
+    let offline = network.query_admin("show ada").await;
+    assert_eq!(offline["sessions"], json!([]));
+    assert_eq!([&offline["last_contact_at"], &offline["devices"]], [&online["last_contact_at"], &online["devices"]]);
+    let offline = network.query_admin("show bo").await;
+    assert!(offline["last_contact_at"].as_u64().unwrap() >= reported_at, "{offline}");
+    assert_eq!(list_fields(&offline["devices"], "device"), ["default"]);
+}
+
+#[tokio::test]
+async fn last_contact_outlasts_the_session_on_sqlite() {
+    check_last_contact(None).await;
+}
+
+#[tokio::test]
+async fn last_contact_outlasts_the_session_on_postgresql() {
+    let database = PostgreSql::start(reserve_address());
+    check_last_contact(Some(database.get_url())).await;
+}
+
+#[tokio::test]
+async fn site_is_offline_only_if_the_relays_have_no_link_to_its_connectors() {
+    let network = Network::start().await;
+    let relay = network.add_node("relay-0").await;
+    network.add_node("york-0").await;
+    network.invite("ada").await;
+    for (peers, is_offline) in [(None, false), (Some(&[][..]), true), (Some(&["york-0"]), false)] {
+        if let Some(peers) = peers {
+            relay.send_report_with(None, peers).await;
+        }
+        let problems = &network.query_admin("status").await["problems"];
+        assert_eq!(problems.get("sites offline").is_some(), is_offline, "{peers:?}: {problems}");
+        assert_eq!(problems.get("connectors unreported").is_none(), is_offline, "{peers:?}: {problems}");
+        let health = &network.query_admin("services").await[0]["health"];
+        assert_eq!(health, if is_offline { "offline" } else { "unknown" });
+        let text = network.run_admin("show ada").await.unwrap();
+        assert!(text.contains(if is_offline { "no session" } else { "sessions unknown" }), "{text}");
+    }
+}
+
+#[tokio::test]
+async fn node_that_speaks_an_earlier_protocol_is_unreported() {
+    let network = Network::start().await;
+    let (connector, dialer) = (network.add_node("york-0").await, create_dialer());
+    assert_eq!(network.query_admin("status").await["problems"]["sites offline"], json!(["york"]));
+    let client = Client::for_node(&dialer, &connector.identity, None);
+    client.send_request::<()>("/v1/poll", &(), Duration::from_secs(10)).await.unwrap_err();
+    let problems = &network.query_admin("status").await["problems"];
+    assert_eq!([&problems["sites offline"], &problems["connectors unreported"]], [&Value::Null, &json!(["york-0"])]);
+}
+
+#[tokio::test]
+async fn device_keeps_its_name_after_its_revocation_and_differs_from_its_successor() {
+    let mut network = Network::start().await;
+    let (connector, laptop) = (network.add_node("york-0").await, network.add_node("ada").await);
+    let tablet = network.enroll(&network.invite("ada --device tablet").await, "tablet").await.unwrap();
+    network.run_admin("revoke ada --device tablet").await.unwrap();
+    let successor = network.enroll(&network.invite("ada --re-enroll").await, "successor").await.unwrap();
+    let devices = [&laptop, &tablet, &successor].into_iter().zip(0..);
+    let events = devices.map(|(device, index)| (device, create_stream_event(index, 10 - index)));
+    connector.send_access_events(events.collect()).await;
+    let mut expected =
+        [format!("default ({})", laptop.create_session().device.unwrap()), "tablet".into(), "default".into()];
+    assert_eq!(list_fields(&network.query_admin("access").await, "device"), expected);
+
+    network.run_admin("revoke ada").await.unwrap();
+    network.stop_replica(0).await;
+    network.start_without_relays().await;
+    assert_eq!(list_fields(&network.query_admin("access").await, "device"), expected);
+    expected.sort();
+    assert_eq!(list_fields(&network.query_admin("show ada").await["devices"], "device"), expected);
+    assert!(network.run_admin("sessions ad").await.unwrap_err().contains("is named ad"));
+}
