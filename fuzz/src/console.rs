@@ -18,6 +18,7 @@ pub fn run_input(input: &[u8]) {
     let location = select_return_path(Some(&target));
     assert!(location.bytes().all(|byte| byte.is_ascii_graphic()), "{location:?}");
     assert!(location.starts_with(HOME_PATH) || matches!(location.split('?').next(), Some("/" | "/console")));
+    _ = parameters.clone().resolve_ages().parse_period();
     if let Ok(Some(time)) = parameters.parse_time("since") {
         assert!(time < MAX_UNIX_MILLISECONDS, "{time}");
     }

@@ -31,6 +31,9 @@ pub struct AuditFilter {
     pub before: Option<u64>,
     /// The newest entries are returned.
     pub limit: u32,
+    /// Selects the entries with this actor or subject, for a page of the console.
+    #[serde(skip)]
+    pub name: Option<Name>,
 }
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -153,15 +156,15 @@ impl Controller {
             format!("AND LOWER(actor || ' ' || action || ' ' || subject || ' ' || detail) LIKE ${number} ESCAPE '!' ")
         };
         let statement = format!(
-            "SELECT * FROM audit_log WHERE sequence < $1 AND recorded_at >= $2 AND recorded_at < $3 {}\
-             ORDER BY sequence DESC LIMIT $4",
-            (5..5 + words.len()).map(format_condition).collect::<String>(),
+            "SELECT * FROM audit_log WHERE sequence < $1 AND recorded_at >= $2 AND recorded_at < $3 \
+             AND $5 IN ('', actor, subject) {}ORDER BY sequence DESC LIMIT $4",
+            (6..6 + words.len()).map(format_condition).collect::<String>(),
         );
         let bounds = [filter.before, Some(filter.since / 1000), filter.until.map(|time| time.div_ceil(1000))];
         let bounds = bounds.map(|bound| bound.and_then(|bound| i64::try_from(bound).ok()).unwrap_or(i64::MAX));
         let query = bounds.into_iter().fold(sqlx::query(AssertSqlSafe(statement)), |query, bound| query.bind(bound));
         let escape_word = |word: &String| word.replace('!', "!!").replace('%', "!%").replace('_', "!_");
-        let query = query.bind(i64::from(filter.limit));
+        let query = query.bind(i64::from(filter.limit)).bind(filter.name.as_ref().map_or("", Name::as_str));
         let query = words.iter().fold(query, |query, word| query.bind(format!("%{}%", escape_word(word))));
         query.fetch_all(&self.database.pool).await?.iter().rev().map(parse_audit_row).collect()
     }

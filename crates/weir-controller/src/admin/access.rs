@@ -83,10 +83,9 @@ impl AccessArgs {
 }
 
 pub(super) fn parse_time(text: &str) -> Result<UnixMilliseconds, String> {
-    let time = (humantime::parse_rfc3339_weak(text)
-        .or_else(|_| humantime::parse_rfc3339_weak(&format!("{text}T00:00:00"))))
-    .ok()
-    .or_else(|| {
+    let minutes = text.strip_suffix('Z').unwrap_or(text);
+    let timestamps = [text.into(), format!("{minutes}:00"), format!("{text}T00:00:00")];
+    let time = timestamps.iter().find_map(|it| humantime::parse_rfc3339_weak(it).ok()).or_else(|| {
         humantime::parse_duration(text).ok().map(|age| SystemTime::now().checked_sub(age).unwrap_or(UNIX_EPOCH))
     });
     let time = time.ok_or("expected an age such as 2h or 30days, or in UTC 2027-01-09 or 2027-01-09T14:30:00Z")?;
@@ -217,7 +216,9 @@ mod tests {
 
     #[test]
     fn a_time_is_an_age_a_date_or_a_timestamp() {
-        for text in ["1970-01-02", "1970-01-02T00:00:00Z", "1970-01-02 00:00:00"] {
+        for text in
+            ["1970-01-02", "1970-01-02T00:00:00Z", "1970-01-02 00:00:00", "1970-01-02 00:00", "1970-01-02T00:00Z"]
+        {
             assert_eq!(parse_time(text), Ok(86_400_000), "{text}");
         }
         let age = crate::access::get_unix_milliseconds().abs_diff(parse_time("2h").unwrap());

@@ -107,6 +107,7 @@ pub fn parse_request(method: &Method, target: &str, body: &[u8]) -> Result<Admin
             until: query.take_value("until", parse_time)?,
             before: query.take_value("before", str::parse)?,
             limit: query.take_value("limit", str::parse)?.unwrap_or(DEFAULT_ROW_LIMIT),
+            name: None,
         }),
         ("GET", ["access"]) => AdminRequest::ListAccesses(AccessFilter {
             user: query.take_value("user", str::parse)?,

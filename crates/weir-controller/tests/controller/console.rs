@@ -8,10 +8,11 @@ use weir_controller::OidcConfig;
 use weir_directory::{
     AdmissionError,
     access::{AccessBatch, AccessEntry, AccessEvent, Accessor, StreamAccess},
+    diagnosis::{Bottleneck, ClientReport, DirectionDiagnosis, PathDiagnosis},
 };
 use weir_enrollment::{get_unix_seconds, send_access_batch};
 
-use crate::support::{console::*, postgresql::PostgreSql, *};
+use crate::support::{console::*, postgresql::PostgreSql, provider::Provider, *};
 
 const PAGES: [&str; 13] = [
     "",
@@ -337,4 +338,96 @@ async fn restored_backup_does_not_revive_a_session_that_has_logged_out() {
     for (client, expected) in [(client, 401), (second, 401), (third, 200)] {
         assert_eq!(client.fetch_page("").await.status, expected);
     }
+}
+
+#[tokio::test]
+async fn session_works_on_every_replica_until_its_logout_or_its_expiry() {
+    let database = PostgreSql::start(reserve_address());
+    let mut network = Network::start_with(2, |config| config.database = Some(database.get_url())).await;
+    let (token, addresses) = (add_token(&network, "auditor").await, [reserve_address(), reserve_address()]);
+    let mut clients = Vec::new();
+    for (index, address) in addresses.into_iter().enumerate() {
+        network.stop_replica(index).await;
+        network.config.console_listen = Some(address);
+        network.start_replica(index).await;
+        clients.push(ConsoleClient::log_in(address, &token).await);
+    }
+    let assert_statuses = async |expected: [u16; 2]| {
+        for (client, expected) in clients.iter().zip(expected) {
+            for address in addresses {
+                assert_eq!(ConsoleClient { address, ..client.clone() }.fetch_page("").await.status, expected);
+            }
+        }
+    };
+    assert_statuses([200, 200]).await;
+    log_out(&ConsoleClient { address: addresses[1], ..clients[0].clone() }).await;
+    assert_statuses([401, 200]).await;
+    database.execute_sql("UPDATE console_sessions SET expires_at = expires_at - 11 * 3600");
+    assert_statuses([401, 200]).await;
+    database.execute_sql("UPDATE console_sessions SET expires_at = expires_at - 3600");
+    assert_statuses([401, 401]).await;
+}
+
+#[tokio::test]
+async fn revoked_device_of_a_provider_is_shut_out_until_it_signs_in_again() {
+    let provider = Provider::start().await;
+    provider.set_claims("1", json!({ "email": "ada@example.com" }));
+    let network = Network::start_with(1, |config| {
+        (config.console_listen, config.oidc) = (Some(reserve_address()), Some(provider.create_config()));
+    })
+    .await;
+    network.run_admin("link ada 1").await.unwrap();
+    let (mut relay, client) = (network.add_node("relay-0").await, log_in(&network, "help-desk").await);
+    let mut laptop = provider.sign_in(&network, "1", "laptop").await.unwrap();
+    let device = network.query_admin("devices ada").await[0]["device"].take();
+    let form = format!("{}&device={}", fetch_form_key(&client).await, device.as_str().unwrap());
+    client.send_request("POST /console/people/ada/revocation", "", &form).await;
+    relay.synchronize_directory().await;
+    assert_eq!(relay.admit_node(&laptop), Err(AdmissionError::Revoked));
+    assert!(laptop.renew_identity().await.is_err());
+    let laptop = provider.sign_in(&network, "1", "laptop").await.unwrap();
+    relay.synchronize_directory().await;
+    assert_eq!(relay.admit_node(&laptop), Ok(()));
+}
+
+#[tokio::test]
+async fn concurrent_revocations_of_a_device_or_a_person_both_succeed() {
+    let network = start_network(None).await;
+    network.add_node("ada").await;
+    let client = log_in(&network, "help-desk").await;
+    let (line, key) = ("POST /console/people/ada/revocation", fetch_form_key(&client).await);
+    for (device, expected) in [("missing", 404), ("default", 303), ("", 303)] {
+        let form = format!("{key}&device={device}");
+        let (first, second) = tokio::join!(client.send_request(line, "", &form), client.send_request(line, "", &form));
+        assert_eq!([first.status, second.status], [expected; 2], "{device}: {}", second.body);
+    }
+}
+
+#[tokio::test]
+async fn verdict_marks_only_the_session_of_its_device() {
+    let network = start_network(None).await;
+    let (connector, laptop) = (network.add_node("york-0").await, network.add_node("ada").await);
+    let tablet = network.enroll(&network.invite("ada --device tablet").await, "tablet").await.unwrap();
+    let direction = DirectionDiagnosis {
+        bottleneck: Bottleneck::AccessLink,
+        bytes_per_second: 60_000,
+        segments: Default::default(),
+    };
+    let report = ClientReport::Path(PathDiagnosis { rtt_ms: 10, download: direction, upload: direction });
+    connector.send_access_events(vec![(&tablet, AccessEvent::Client(report))]).await;
+    connector.send_report_with(Some(vec![laptop.create_session(), tablet.create_session()]), &[]).await;
+    let page = log_in(&network, "auditor").await.fetch_page("people/ada").await;
+    let paths = page.list_between("<ol class=\"path\"", "</ol>");
+    let list_matches = |text| paths.iter().map(|path| path.contains(text)).collect::<Vec<_>>();
+    assert_eq!([">default<", ">tablet<", "(limit)"].map(list_matches), [[true, false], [false, true], [false, true]]);
+}
+
+#[tokio::test]
+async fn each_name_counts_as_a_problem() {
+    let network = start_network(None).await;
+    let problems = network.query_admin("status").await["problems"].take();
+    let counts: Vec<_> = problems.as_object().unwrap().values().map(|names| names.as_array().unwrap().len()).collect();
+    assert!(counts.iter().any(|count| *count > 1), "{problems}");
+    let expected = format!(">{} problems now", counts.iter().sum::<usize>());
+    assert!(log_in(&network, "auditor").await.fetch_page("").await.body.contains(&expected));
 }

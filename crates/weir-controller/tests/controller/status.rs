@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde_json::{Value, json};
-use weir_directory::SessionSummary;
+use weir_directory::{Identity, SessionSummary};
 use weir_enrollment::{Client, get_unix_seconds};
 
 use crate::support::{postgresql::PostgreSql, *};
@@ -71,7 +71,9 @@ async fn node_that_speaks_an_earlier_protocol_is_unreported() {
     let network = Network::start().await;
     let (connector, dialer) = (network.add_node("york-0").await, create_dialer());
     assert_eq!(network.query_admin("status").await["problems"]["sites offline"], json!(["york"]));
-    let client = Client::for_node(&dialer, &connector.identity, None);
+    let Identity { controllers: addresses, keys, chain, .. } = connector.identity;
+    let client =
+        Client { dialer: &dialer, addresses, key: &keys.signing, pinned_key: chain.newest_key(), authorization: None };
     client.send_request::<()>("/v1/poll", &(), Duration::from_secs(10)).await.unwrap_err();
     let problems = &network.query_admin("status").await["problems"];
     assert_eq!([&problems["sites offline"], &problems["connectors unreported"]], [&Value::Null, &json!(["york-0"])]);

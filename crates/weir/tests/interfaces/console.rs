@@ -6,6 +6,7 @@ use std::{
     net::{Ipv4Addr, TcpStream},
     os::unix::fs::PermissionsExt,
     process::{Command, Stdio},
+    time::{Duration, UNIX_EPOCH},
 };
 
 use serde_json::{Value, json};
@@ -207,4 +208,86 @@ fn operator_finds_a_session_and_revokes_its_user_by_keyboard() {
     browser.follow_link("Revoke…", "Revoke client-0?");
     assert!(browser.follow_link("Revoke", "client-0").contains("revoked"));
     read_until_reset(&mut application);
+}
+
+/// Logs in with the link of `weir dev`, and also returns the address of the first page.
+fn open_console(fixture: &Fixture) -> (Browser, String) {
+    let link = read_link(fixture);
+    let mut browser = Browser::start();
+    browser.open_page(&link, "Network");
+    (browser, link.split_once("login?").unwrap().0.into())
+}
+
+fn read_link(fixture: &Fixture) -> String {
+    fs::read_to_string(fixture.network.admin_config.with_file_name("console-link")).unwrap().trim().into()
+}
+
+#[test]
+fn searches_find_every_match_and_refuse_an_unknown_name() {
+    let fixture = Fixture::start(&[]);
+    let _tunnel = fixture.open_tunnel(Interface::Forward);
+    wait_until("the stream is recorded", || fixture.network.run_admin(&["access"]).contains("client-0"));
+    fixture.network.run_admin(&["invite", "client-01"]);
+    let (mut browser, home) = open_console(&fixture);
+    browser.activate_element("Find a person, service, relay or site", "app.weir");
+    browser.wait_for_page("app");
+    for (target, heading) in [
+        ("access?user=client", "Access record"),
+        ("sessions?name=client", "Sessions"),
+        ("access?service=app.weir", "Access record"),
+        ("services?user=client", "Services"),
+        ("people?service=ap", "People"),
+    ] {
+        assert!(browser.open_page(&format!("{home}{target}"), heading).contains(" is named "), "{target}");
+    }
+    browser.open_page(&format!("{home}people/client-0"), "client-0");
+    let text = browser.follow_link("All changes", "Audit log");
+    assert!(text.contains("invite") && !text.contains("client-01"), "{text}");
+
+    let rows: Value = fixture.network.run_admin(&["access", "--user", "client-0", "--json"]).parse().unwrap();
+    let stream = rows.as_array().unwrap().iter().find(|row| row["outcome"] == "open").unwrap();
+    let started_at = UNIX_EPOCH + Duration::from_millis(stream["started_at_ms"].as_u64().unwrap());
+    let [start, later] = [0, 1].map(|it| humantime::format_rfc3339_millis(started_at + Duration::from_millis(it)));
+    let (date, minute) = (&start.to_string()[..10], start.to_string()[..16].replace('T', "+"));
+    for period in [format!("since={later}"), format!("since={date}&until={date}"), format!("since={minute}")] {
+        browser.open_page(&home, "Network");
+        assert!(browser.open_page(&format!("{home}access?{period}"), "Access record").contains("client-0"), "{period}");
+    }
+    browser.open_page(&home, "Network");
+    browser.open_page(&format!("{home}access?since=1h"), "Access record");
+    let since = browser.evaluate_text("new URL(document.querySelector('a[href*=csv]').href).searchParams.get('since')");
+    assert!(humantime::parse_rfc3339(&since).unwrap().elapsed().unwrap() >= Duration::from_secs(3600), "{since}");
+}
+
+#[test]
+fn stale_tab_revokes_a_device_and_logs_out() {
+    let fixture = Fixture::start(&[]);
+    let (mut browser, home) = open_console(&fixture);
+    let url = format!("{home}people/client-0/revocation?device=default");
+    let text = browser.open_page(&url, "Revoke the device default of client-0?");
+    assert!(text.contains("no other enrolled device"), "{text}");
+    fixture.network.run_admin(&["revoke", "client-0", "--device", "default"]);
+    browser.follow_link("Revoke", "client-0");
+    browser.open_page(&url, "Not Found");
+
+    let read_cookie = |browser: &mut Browser| browser.call_method("Network.getCookies", json!({}))["cookies"].take();
+    let (cookies, key) = (read_cookie(&mut browser), browser.evaluate_text("document.forms[1].form_key.value"));
+    browser.open_page(&read_link(&fixture), "Network");
+    assert_ne!(read_cookie(&mut browser)[0]["value"], cookies[0]["value"]);
+    browser.evaluate_text(&format!("document.forms[1].form_key.value = {key:?}"));
+    browser.follow_link("Log out", "Log in");
+    let cookie = json!({ "name": cookies[0]["name"], "value": cookies[0]["value"], "url": home });
+    assert_eq!(browser.call_method("Network.setCookie", cookie)["success"], true);
+    browser.open_page(&format!("{home}people"), "Log in");
+    assert_eq!(browser.evaluate_text("location.pathname"), "/console/people");
+}
+
+#[test]
+fn each_session_names_its_device() {
+    let fixture = Fixture::start(&[]);
+    let _tunnel = fixture.open_tunnel(Interface::Forward);
+    wait_until("the session is reported", || fixture.network.run_admin(&["sessions"]).contains("client-0"));
+    let (mut browser, home) = open_console(&fixture);
+    browser.open_page(&format!("{home}people/client-0"), "client-0");
+    assert_eq!(browser.evaluate_text("document.querySelector('.path small').innerText"), "default");
 }

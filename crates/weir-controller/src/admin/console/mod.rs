@@ -100,7 +100,8 @@ impl Controller {
         if route == Route::Login {
             // A token in a URL would stay in the logs of any proxy on the way.
             let token = parameters.get_text("token").filter(|_| is_post || transport == Transport::Loopback);
-            return self.log_in(token, route::select_return_path(parameters.get_text("next")), transport).await;
+            let return_path = route::select_return_path(parameters.get_text("next"));
+            return self.log_in(token, return_path, &head.headers, transport).await;
         }
         *session = self.find_session(&head.headers, transport).await?;
         let Some(session) = session else {
@@ -108,25 +109,40 @@ impl Controller {
             return Ok(Reply::Page(pages::render_login(route::select_return_path(target), None)));
         };
         record_authentication();
-        if is_post && !session.has_form_key(parameters.get_text("form_key").unwrap_or_default()) {
-            return Err(Refusal::Forbidden("the form is from another session; load its page again".into()).into());
-        }
+        // A tab from before the latest login has another form key, and must be able to log out.
         if route == Route::Logout {
             let cookie = Some(self.end_session(session, transport).await?);
             return Ok(Reply::Redirect { location: HOME_PATH.into(), cookie });
         }
-        let view = View { controller: self, session, snapshot: self.get_snapshot(), parameters, start };
+        if is_post && !session.has_form_key(parameters.get_text("form_key").unwrap_or_default()) {
+            return Err(Refusal::Forbidden("the form is from another session; load its page again".into()).into());
+        }
+        let resolved_parameters = parameters.clone().resolve_ages();
+        let view =
+            View { controller: self, session, snapshot: self.get_snapshot(), parameters, resolved_parameters, start };
         view.create_reply(route, is_post).await
     }
 
-    async fn log_in(&self, token: Option<&str>, return_path: &str, transport: Transport) -> Result<Reply, Error> {
+    async fn log_in(
+        &self,
+        token: Option<&str>,
+        return_path: &str,
+        headers: &HeaderMap,
+        transport: Transport,
+    ) -> Result<Reply, Error> {
         let Some(text) = token else { return Ok(Reply::Page(pages::render_login(return_path, None))) };
         let result = match ApiToken::parse(text) {
             Some(token) => self.start_session(token, transport).await,
             None => Err(Refusal::InvalidToken.into()),
         };
         let message = match result {
-            Ok(cookie) => return Ok(Reply::Redirect { location: return_path.into(), cookie: Some(cookie) }),
+            Ok(cookie) => {
+                // The browser replaces its cookie, so no logout could end that session.
+                if let Ok(Some(previous)) = self.find_session(headers, transport).await {
+                    self.end_session(&previous, transport).await?;
+                }
+                return Ok(Reply::Redirect { location: return_path.into(), cookie: Some(cookie) });
+            }
             Err(Error::Refused(Refusal::InvalidToken)) => "This is no API token of this network, or it is revoked.",
             Err(Error::Refused(Refusal::TokenExpired)) => "This token has expired.",
             Err(error) => return Err(error),

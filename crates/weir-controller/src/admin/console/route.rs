@@ -1,6 +1,10 @@
 //! The console's addresses and their parameters.
 
-use std::{collections::BTreeMap, fmt::Display};
+use std::{
+    collections::BTreeMap,
+    fmt::Display,
+    time::{Duration, UNIX_EPOCH},
+};
 
 use hyper::Method;
 use percent_encoding::percent_decode_str;
@@ -11,6 +15,7 @@ use weir_enrollment::api::Refusal;
 use crate::admin::access::parse_time;
 
 pub const HOME_PATH: &str = "/console/";
+const DAY_MILLISECONDS: u64 = 86_400_000;
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Route {
@@ -125,6 +130,28 @@ impl Parameters {
 
     pub fn parse_time(&self, key: &str) -> Result<Option<UnixMilliseconds>, Refusal> {
         self.get_text(key).map(parse_time).transpose().map_err(|error| describe_invalid_value(key, error))
+    }
+
+    /// Returns `since`, or 0, and `until`, which is exclusive. A date there includes its day.
+    pub fn parse_period(&self) -> Result<(UnixMilliseconds, Option<UnixMilliseconds>), Refusal> {
+        let is_date = self.get_text("until").is_some_and(|text| text.contains('-') && !text.contains(':'));
+        let until = self.parse_time("until")?.map(|time| time + if is_date { DAY_MILLISECONDS } else { 0 });
+        match self.parse_time("since")?.unwrap_or(0) {
+            since if until.is_some_and(|until| until <= since) => {
+                Err(Refusal::InvalidRequest("since must be earlier than until".into()))
+            }
+            since => Ok((since, until)),
+        }
+    }
+
+    /// Replaces each age in the period by its time, so that the page and its links select the same rows.
+    pub fn resolve_ages(mut self) -> Self {
+        for (_, text) in self.0.iter_mut().filter(|(key, _)| ["since", "until"].contains(&key.as_str())) {
+            if let Some(time) = humantime::parse_duration(text).ok().and_then(|_| parse_time(text).ok()) {
+                *text = humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(time)).to_string();
+            }
+        }
+        self
     }
 
     /// Returns the lowercase words of the search text.

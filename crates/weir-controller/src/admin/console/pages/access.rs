@@ -30,21 +30,13 @@ impl View<'_> {
     pub(super) fn render_period_fields(&self) -> Html {
         html! {
             (render_field(&self.parameters, "since", "Since", "2h or 2027-01-09"))
-            (render_field(&self.parameters, "until", "Until (UTC)", "2027-01-09 14:30:00"))
-        }
-    }
-
-    pub(super) fn parse_period(&self) -> Result<(u64, Option<u64>), Refusal> {
-        let (since, until) = (self.parameters.parse_time("since")?.unwrap_or(0), self.parameters.parse_time("until")?);
-        match until.is_some_and(|until| until <= since) {
-            true => Err(Refusal::InvalidRequest("since must be earlier than until".into())),
-            false => Ok((since, until)),
+            (render_field(&self.parameters, "until", "Until (UTC)", "2027-01-09 14:30"))
         }
     }
 
     fn parse_access_filter(&self, limit: u32) -> Result<AccessFilter, Refusal> {
         let (user, service) = (self.parameters.parse_value("user")?, self.parameters.parse_value("service")?);
-        let (since, until) = self.parse_period()?;
+        let (since, until) = self.resolved_parameters.parse_period()?;
         Ok(AccessFilter { user, service, since, until, limit, min_start: 0 })
     }
 
@@ -63,7 +55,7 @@ impl View<'_> {
         if let Some(min_start) = oldest {
             rows = self.load_accesses(AccessFilter { min_start, limit: MAX_ROW_COUNT, ..filter }).await?.0;
         }
-        let first_page = self.parameters.without_value("before");
+        let first_page = self.resolved_parameters.without_value("before");
         let content = html! {
             (self.render_access_table(&rows))
             (self.render_cursor_links(&Route::Access, oldest))
@@ -80,7 +72,7 @@ impl View<'_> {
                     span {}
                     @if !is_first { a .button href=(self.parameters.without_value("before").format_url(route)) { "Newest" } }
                     @if let Some(cursor) = next_cursor {
-                        a .button rel="next" href=(self.parameters.with_value("before", cursor).format_url(route)) { "Older" }
+                        a .button rel="next" href=(self.resolved_parameters.with_value("before", cursor).format_url(route)) { "Older" }
                     }
                 }
             }

@@ -17,6 +17,9 @@ impl View<'_> {
     pub(super) async fn render_audit(&self) -> Result<Page, Error> {
         let fields = html! {
             (render_field(&self.parameters, "q", "Actor, action, subject or detail", "revoke ada"))
+            @if let Some(name) = self.parameters.get_text("name") {
+                (render_selection(&self.parameters, "name", "Actor or subject", [name]))
+            }
             (self.render_period_fields())
         };
         let results = self.search_audit_entries().await.map(|mut entries| {
@@ -31,9 +34,11 @@ impl View<'_> {
 
     /// Returns up to one entry more than a page, newest first.
     async fn search_audit_entries(&self) -> Result<Vec<AuditEntry>, Error> {
-        let (text, (since, until)) = (self.parameters.get_text("q").unwrap_or_default().into(), self.parse_period()?);
+        let (text, (since, until)) =
+            (self.parameters.get_text("q").unwrap_or_default().into(), self.resolved_parameters.parse_period()?);
         let (before, limit) = (self.parameters.parse_value("before")?, PAGE_LENGTH as u32 + 1);
-        let request = AdminRequest::SearchAudit(AuditFilter { text, since, until, before, limit });
+        let name = self.parameters.parse_value("name")?;
+        let request = AdminRequest::SearchAudit(AuditFilter { text, since, until, before, limit, name });
         Ok(query!(self, request, AdminReply::Audit(entries) => entries.into_iter().rev().collect()))
     }
 

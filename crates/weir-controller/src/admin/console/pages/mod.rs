@@ -53,6 +53,8 @@ pub(super) struct View<'a> {
     pub session: &'a ConsoleSession,
     pub snapshot: Arc<Snapshot>,
     pub parameters: Parameters,
+    /// With a time in place of each age, for queries and links. Forms keep what was typed.
+    pub resolved_parameters: Parameters,
     pub start: RequestStart,
 }
 
@@ -66,7 +68,7 @@ impl View<'_> {
             Route::People => self.render_people().await?,
             Route::Person(name) => self.render_person(name).await?,
             Route::Revocation(name) if is_post => return self.revoke_person(name).await,
-            Route::Revocation(name) => self.render_revocation(name)?,
+            Route::Revocation(name) => self.render_revocation(name).await?,
             Route::Services => self.render_services().await?,
             Route::Service(name) => self.render_service(name).await?,
             Route::Access => self.render_access().await?,
@@ -85,6 +87,19 @@ impl View<'_> {
 
     fn is_technician(&self, name: &Name) -> bool {
         self.snapshot.get_account(name).is_some_and(|account| account.kind == Kind::Technician)
+    }
+
+    /// Returns the filter `key`. It refuses a name that is no `kind`, for which an empty list would mean "nobody".
+    fn parse_known_name(
+        &self,
+        key: &str,
+        kind: &str,
+        is_known: impl Fn(&Name) -> bool,
+    ) -> Result<Option<Name>, Refusal> {
+        match self.parameters.parse_value(key)? {
+            Some(name) if !is_known(&name) => Err(Refusal::InvalidRequest(format!("no {kind} is named {name}"))),
+            name => Ok(name),
+        }
     }
 
     fn is_node_or_site(&self, name: &Name) -> bool {

@@ -1,6 +1,6 @@
 //! The first page: what is wrong now, and each region and site.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use maud::{Html, html};
 use weir_directory::Name;
@@ -63,7 +63,7 @@ impl View<'_> {
             return render_notice(Tone::Good, html! { h2 { "No relay, connector or service reports a problem" } });
         }
         let content = html! {
-            h2 { (format_quantity(problems.len(), "problem")) " now" }
+            h2 { (format_quantity(problems.values().map(BTreeSet::len).sum(), "problem")) " now" }
             ul { @for (label, names) in problems {
                 li {
                     (format_sentence(label).trim_end_matches('.')) ": "

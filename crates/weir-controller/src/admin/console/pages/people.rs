@@ -3,7 +3,6 @@
 use std::collections::HashSet;
 
 use maud::{Html, html};
-use weir_directory::Name;
 
 use super::{View, create_search_page, query};
 use crate::{
@@ -37,8 +36,10 @@ impl View<'_> {
 
     async fn render_people_results(&self) -> Result<Html, Error> {
         let (words, state) = (self.parameters.list_words(), self.parameters.get_text("state"));
-        let group: Option<Name> = self.parameters.parse_value("group")?;
-        let service: Option<Name> = self.parameters.parse_value("service")?;
+        let contents = self.snapshot.contents();
+        let group = self.parse_known_name("group", "group", |name| contents.groups.get(name.as_str()).is_some())?;
+        let service =
+            self.parse_known_name("service", "service", |name| contents.services.get(name.as_str()).is_some())?;
         let request = AdminRequest::List { kind: Some(Kind::Technician) };
         let mut people = query!(self, request, AdminReply::Identities(people) => people);
         let sessions = query!(self, AdminRequest::ListSessions { name: None }, AdminReply::Sessions(it) => it);

@@ -39,7 +39,7 @@ impl View<'_> {
             (render_card("Devices", None, render_table(&device_titles, device_rows, "No device is enrolled or invited.")))
             (render_card("Recent failures", None, render_table(&["Last", "Service", "Reason"], error_rows, "None is on record.")))
             (render_card("Recent access", Some(("All access", Route::Access.format_url("user", &name))), self.render_recent_access(filter).await?))
-            (render_card("Recent changes", Some(("All changes", Route::Audit.format_url("q", &name))), render_table(&AUDIT_TITLES, audit_rows, "None is on record.")))
+            (render_card("Recent changes", Some(("All changes", Route::Audit.format_url("name", &name))), render_table(&AUDIT_TITLES, audit_rows, "None is on record.")))
         };
         Ok(Page::new(Route::People, name, body))
     }
@@ -112,24 +112,33 @@ impl View<'_> {
         Principal::Token(&self.session.token).authorize(&self.snapshot, &request).map(|()| request)
     }
 
-    pub(super) fn render_revocation(&self, name: Name) -> Result<Page, Error> {
+    pub(super) async fn render_revocation(&self, name: Name) -> Result<Page, Error> {
         let device: Option<Name> = self.parameters.parse_value("device")?;
         self.check_revocation(&name, device.clone())?;
         let can_sign_in = self.snapshot.get_account(&name).is_some_and(|account| account.get_subject().is_some());
+        let devices =
+            query!(self, AdminRequest::ListDevices { name: Some(name.clone()) }, AdminReply::Devices(it) => it);
         let (title, effect) = match &device {
-            Some(device) => (
-                format!("Revoke the device {device} of {name}?"),
-                if can_sign_in {
+            Some(device) if devices.iter().all(|it| it.device != *device) => {
+                return Err(Refusal::NotFound(format!("{name} has no device named {device}")).into());
+            }
+            Some(device) => {
+                let effect = if can_sign_in {
                     "Its open streams end, but it can sign in again. If it is lost, also end the person's sessions at \
-                     the identity provider. The person's other devices keep working."
+                     the identity provider."
                 } else {
-                    "Its open streams end, and it needs a new token to return. The person's other devices keep working."
-                },
-            ),
+                    "Its open streams end, and it needs a new token to return."
+                };
+                let others = match devices.iter().any(|it| it.device != *device && it.state == IdentityState::Enrolled) {
+                    true => "The person's other devices keep working.",
+                    false => "The person has no other enrolled device.",
+                };
+                (format!("Revoke the device {device} of {name}?"), format!("{effect} {others}"))
+            }
             None => (
                 format!("Revoke {name}?"),
                 "Every open stream ends, and every device and unused token stops working. Only an owner can invite the \
-                 person again.",
+                 person again.".into(),
             ),
         };
         let body = html! {
@@ -144,10 +153,25 @@ impl View<'_> {
         Ok(Page::new(Route::People, title, body))
     }
 
+    async fn was_device_revoked(&self, name: &Name, device: Option<Name>) -> Result<bool, Error> {
+        let request = AdminRequest::GetAudit { name: Some(name.clone()), limit: RECENT_ROW_COUNT };
+        let entries = query!(self, request, AdminReply::Audit(entries) => entries);
+        Ok(device.is_some_and(|device| {
+            entries.iter().any(|it| it.action == "revoke-device" && it.detail == device.as_str())
+        }))
+    }
+
     pub(super) async fn revoke_person(&self, name: Name) -> Result<Reply, Error> {
-        let request = self.check_revocation(&name, self.parameters.parse_value("device")?)?;
-        let route = Route::Person(name.clone());
-        if self.execute_request(request).await?.is_replicated {
+        let device: Option<Name> = self.parameters.parse_value("device")?;
+        let (request, route) = (self.check_revocation(&name, device.clone())?, Route::Person(name.clone()));
+        let is_replicated = match self.execute_request(request).await {
+            // A browser shows only the response to the second request of a double click.
+            Err(Error::Refused(Refusal::NotFound(_))) if self.was_device_revoked(&name, device).await? => {
+                self.controller.wait_for_quorum(&self.controller.get_snapshot()).await
+            }
+            result => result?.is_replicated,
+        };
+        if is_replicated {
             return Ok(Reply::Redirect { location: route.format_path(), cookie: None });
         }
         let message = "Fewer than half of the relays have saved the revocation, so open streams may continue, and the \

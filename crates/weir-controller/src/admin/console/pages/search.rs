@@ -15,7 +15,10 @@ impl View<'_> {
         let (contents, words) = (self.snapshot.contents(), self.parameters.list_words());
         let is_match = |name: &&Name| words.iter().all(|word| name.as_str().contains(word));
         let format_node_url = |name| Route::Sessions.format_url("name", name);
-        let services = contents.services.iter().filter(|(name, it)| words.iter().all(|word| has_text(name, it, word)));
+        let services = contents
+            .services
+            .iter()
+            .filter(|(name, it)| words.iter().all(|word| has_text(&self.snapshot.directory, name, it, word)));
         let people = self.snapshot.accounts.iter().filter(|(_, account)| account.kind == Kind::Technician);
         let mut results = Vec::new();
         results

@@ -1,7 +1,7 @@
 //! The services, with their health and who may reach them.
 
 use maud::{Html, html};
-use weir_directory::{Name, Service};
+use weir_directory::{DOMAIN_SUFFIX, Directory, Name, Service};
 use weir_enrollment::api::Refusal;
 
 use super::{View, create_search_page, query};
@@ -51,14 +51,15 @@ impl View<'_> {
 
     async fn render_service_results(&self) -> Result<Html, Error> {
         let (contents, words) = (self.snapshot.contents(), self.parameters.list_words());
-        let (site, health) = (self.parameters.get_text("site"), self.parameters.get_text("health"));
-        let user: Option<Name> = self.parameters.parse_value("user")?;
+        let site = self.parse_known_name("site", "site", |name| contents.sites.get(name.as_str()).is_some())?;
+        let health = self.parameters.get_text("health");
+        let user = self.parse_known_name("user", "technician", |name| self.is_technician(name))?;
         let entries = query!(self, AdminRequest::ListServices, AdminReply::Services(entries) => entries);
         let mut rows: Vec<_> =
             entries.iter().filter_map(|entry| Some((entry, contents.services.get(entry.name.as_str())?))).collect();
         rows.retain(|(entry, service)| {
-            words.iter().all(|word| has_text(&entry.name, service, word))
-                && site.is_none_or(|site| entry.site.as_str() == site)
+            words.iter().all(|word| has_text(&self.snapshot.directory, &entry.name, service, word))
+                && site.as_ref().is_none_or(|site| entry.site == *site)
                 && health.is_none_or(|health| format_variant(entry.health) == health)
                 && user.as_ref().is_none_or(|user| self.is_authorized(user, &entry.name))
         });
@@ -95,8 +96,7 @@ impl View<'_> {
         let found =
             entries.iter().find(|entry| entry.name == name).zip(self.snapshot.contents().services.get(name.as_str()));
         let (entry, service) = found.ok_or_else(|| Refusal::NotFound(format!("no service is named {name}")))?;
-        let own_host = service.has_default_host().then(|| format!("{name}.weir"));
-        let hosts: Vec<_> = own_host.into_iter().chain(service.hosts.iter().map(ToString::to_string)).collect();
+        let hosts = list_hosts(&name, service);
         let mut facts = vec![
             ("Health", render_state(entry.health)),
             ("Site", render_node_link(&entry.site)),
@@ -139,9 +139,16 @@ impl View<'_> {
     }
 }
 
-/// Whether the service's name or one of its hosts contains `word`.
-pub(super) fn has_text(name: &Name, service: &Service, word: &str) -> bool {
-    name.as_str().contains(word) || service.hosts.iter().any(|host| host.to_string().contains(word))
+fn list_hosts(name: &Name, service: &Service) -> Vec<String> {
+    let own_host = service.has_default_host().then(|| format!("{name}{DOMAIN_SUFFIX}"));
+    own_host.into_iter().chain(service.hosts.iter().map(ToString::to_string)).collect()
+}
+
+/// Whether the service's name or one of its hosts contains `word`, or one of its wildcards or subnets covers it.
+pub(super) fn has_text(directory: &Directory, name: &Name, service: &Service, word: &str) -> bool {
+    name.as_str().contains(word)
+        || list_hosts(name, service).iter().any(|host| host.contains(word))
+        || directory.match_host(word).any(|(owner, _)| owner == name)
 }
 
 fn format_ports(service: &Service) -> String {
