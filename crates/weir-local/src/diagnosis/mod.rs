@@ -102,7 +102,7 @@ async fn explain_probe_failure(
     destination: Option<&Destination>,
     reason: Reason,
 ) -> Diagnosis {
-    let host = destination.filter(|it| it.to_service_name().is_none());
+    let host = destination.filter(|it| it.to_service_name().as_ref() != Some(service));
     match (reason, find_service(client, service), host) {
         (Reason::ServiceDown, Some(entry), Some(host)) if !entry.has_single_host() => {
             Diagnosis::for_unreachable_host(service, format_args!("The host {host}"))
