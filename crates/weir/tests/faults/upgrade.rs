@@ -272,11 +272,11 @@ fn spin_until_event(connector: &Node, event: &str, count: usize) {
 #[test]
 fn a_stop_signal_at_the_end_of_an_upgrade_stops_the_successor() {
     let mut network = DevNetwork::start(&["--relays=3"]);
-    for index in 0..16 {
+    for index in 0..60 {
         let connector = network.get_node(CONNECTOR);
         let mut request = create_request(connector, "upgrade").stdout(std::process::Stdio::null()).spawn().unwrap();
         spin_until_event(connector, "handed_over", index + 1);
-        thread::sleep(std::time::Duration::from_micros(400) * index as u32);
+        thread::sleep(std::time::Duration::from_micros(130) * index as u32);
         connector.send_signal(Signal::TERM);
         connector.wait_for_exit();
         request.wait().unwrap();

@@ -202,7 +202,7 @@ fn an_open_that_was_lost_in_an_outage_is_repeated_after_its_session_has_ended_an
     simulation.add_stream(StreamPlan::download(client, 0, 100));
     simulation.run_for(seconds(3))?;
     simulation.inject_fault(Fault::Cut(client, Direction::Both))?;
-    let handle = simulation.add_stream(StreamPlan { is_optimistic: true, ..StreamPlan::download(client, 0, 100) });
+    let handle = simulation.add_stream(StreamPlan { is_optimistic: true, ..StreamPlan::upload(client, 0, 100) });
     run_until(&mut simulation, seconds(300), |it| it.get_connector(connector).unwrap().count_sessions() == 0)?;
     upgrade_connector(&mut simulation, connector)?;
     simulation.inject_fault(Fault::Recover(client))?;
