@@ -25,7 +25,8 @@ fn views_follow_sessions_service_health_and_a_site_that_goes_offline() {
     let relays: Vec<String> = serde_json::from_value(session["relays"].clone()).unwrap();
     assert!(relays.len() == 3 && relays.iter().all(|name| network.get_node(name).role == "relay"), "{relays:?}");
     assert!(session["rtt_ms"].as_f64().unwrap() > 0.0);
-    assert_eq!(network.query_admin(&["sessions", "client-0"]), json!([]));
+    network.run_admin(&["invite", "nobody"]);
+    assert_eq!(network.query_admin(&["sessions", "nobody"]), json!([]));
 
     network.apply_topology(|topology| {
         topology["service"].as_array_mut().unwrap().push(toml! { name = "forgotten" site = "site-0" port = 80 }.into());
