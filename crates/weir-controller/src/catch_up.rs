@@ -16,6 +16,9 @@ use crate::{log_store::StoreStatus, snapshot::Snapshot};
 /// A restoration can look like one heartbeat or write, but only a running replica makes two within this time.
 const MAX_ACTIVITY_INTERVAL: Duration = Duration::from_secs(3);
 
+/// Replicas of the releases without the log send a heartbeat twice a second.
+pub(crate) const EARLIER_REPLICA_TIMEOUT: Duration = Duration::from_secs(2);
+
 /// A node whose log and directory the controller holds.
 pub(crate) struct Report {
     pub keys: PublicKeys,
@@ -39,6 +42,8 @@ pub(crate) struct CatchUp {
     /// What the catch-up has added to the log.
     pub restored: Vec<String>,
     pub has_read_own_copy: bool,
+    /// The state of an earlier release has been read since its replicas were last active.
+    pub has_reloaded_tables: bool,
 }
 
 impl CatchUp {
@@ -54,6 +59,7 @@ impl CatchUp {
             directories: Vec::new(),
             restored: Vec::new(),
             has_read_own_copy: false,
+            has_reloaded_tables: false,
         }
     }
 
@@ -62,9 +68,20 @@ impl CatchUp {
         if status.heartbeat_count > previous.heartbeat_count
             || (status.is_served && status.position.sequence > previous.position.sequence)
         {
+            self.has_reloaded_tables = false;
             let previous_time = self.activity_at.replace(Instant::now());
-            self.has_other_replica = previous_time.is_some_and(|time| time.elapsed() < MAX_ACTIVITY_INTERVAL);
+            // Only a replica of an earlier release serves without a log.
+            let is_recent = previous_time.is_some_and(|time| time.elapsed() < MAX_ACTIVITY_INTERVAL);
+            self.has_other_replica = is_recent && status.position.sequence > 0;
+            if !is_recent && status.position.sequence == 0 {
+                tracing::warn!(event = "earlier_replica_running");
+            }
         }
+    }
+
+    /// Returns for how long no other replica has been active.
+    pub fn get_idle_time(&self) -> Duration {
+        self.activity_at.unwrap_or(self.started_at).elapsed()
     }
 
     /// Returns how many of the enrolled relays count towards a majority, and how many there are.
@@ -100,7 +117,7 @@ impl CatchUp {
         let is_new_network = relay_count == 0 && self.is_first_start && stored.directory.version() > 0;
         if !self.has_read_own_copy {
             None
-        } else if self.has_other_replica && stored.directory.version() > 0 {
+        } else if self.has_other_replica && !stored.blocks.is_empty() {
             Some("replica")
         } else if relay_count > 0 && self.list_reports(stored).iter().all(Option::is_some) {
             Some("all_relays")

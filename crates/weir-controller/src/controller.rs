@@ -75,6 +75,10 @@ pub(crate) struct Replica {
 }
 
 impl Replica {
+    pub fn get_key_file(&self) -> &KeyFile {
+        &self.key_file
+    }
+
     fn save_key_file(&mut self, state_directory: &StateDirectory) -> Result<(), Error> {
         if !self.is_key_file_saved {
             self.key_file.save(state_directory)?;

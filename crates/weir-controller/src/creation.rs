@@ -43,7 +43,8 @@ impl Controller {
         if has_network {
             return Err(Error::NetworkExists("the database".into()));
         }
-        Database::create(&config, &state_directory).await
+        Database::create(&config, &state_directory).await?;
+        Database::prepare_for_dump(&config, &state_directory).await
     }
 
     /// `save_admin` runs before the commit, and the key becomes `network-key` after it. So a call that has failed or was

@@ -13,6 +13,7 @@ use tokio::sync::{Mutex, MutexGuard, watch};
 use weir_directory::{StateDirectory, write_private_file};
 
 use crate::{
+    access_store::create_tables,
     config::{ControllerConfig, DatabaseLocation},
     error::Error,
     postgresql::{primary::Primary, tunnel::Tunnel, url::PostgreSqlUrl},
@@ -41,6 +42,17 @@ const TERMINATE_STALLED_SESSIONS: &str = "SELECT pid FROM pg_stat_activity \
 const STOP_LOGGING_SESSIONS: &str = "DO $$ BEGIN \
     IF (SELECT relpersistence FROM pg_class WHERE oid = 'session_reports'::regclass) = 'p' \
     THEN ALTER TABLE session_reports SET UNLOGGED; END IF; END $$";
+/// A dump without `--if-exists` starts by dropping every table of its release. These stand for the ones that later
+/// migrations have dropped, and a start removes any that are left.
+const CREATE_PLACEHOLDERS: &str = "DO $$ DECLARE name TEXT; BEGIN \
+    FOREACH name IN ARRAY ARRAY['merges', 'edit_versions', 'admin_writes', 'command_writes', 'delivery_leases', \
+    'sync_progress', 'token_seeds', 'directory_deltas'] \
+    LOOP EXECUTE format('CREATE TABLE %I (weir_placeholder BIGINT PRIMARY KEY)', name); END LOOP; \
+    CREATE INDEX command_writes_by_command ON command_writes (weir_placeholder); END $$";
+const DROP_PLACEHOLDERS: &str = "DO $$ DECLARE name TEXT; BEGIN \
+    FOR name IN SELECT table_name FROM information_schema.columns \
+    WHERE column_name = 'weir_placeholder' AND table_schema = current_schema() \
+    LOOP EXECUTE format('DROP TABLE IF EXISTS %I', name); END LOOP; END $$";
 /// Shorter than `lock_timeout`, so that a check falls within each wait.
 const STALL_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// Rows per statement.
@@ -77,6 +89,21 @@ impl Database {
     pub async fn create(config: &ControllerConfig, state_directory: &StateDirectory) -> Result<(), Error> {
         let database = Self::connect(config, state_directory).await?;
         let result = database.migrate_schema(config).await;
+        database.pool.close().await;
+        result
+    }
+
+    /// Adds every other table that a dump of PostgreSQL may drop.
+    pub async fn prepare_for_dump(config: &ControllerConfig, state_directory: &StateDirectory) -> Result<(), Error> {
+        let database = Self::connect(config, state_directory).await?;
+        let create_tables = async {
+            if !database.is_sqlite {
+                create_tables(&mut *database.pool.acquire().await?, false).await?;
+                sqlx::raw_sql(CREATE_PLACEHOLDERS).execute(&database.pool).await?;
+            }
+            Ok(())
+        };
+        let result = create_tables.await;
         database.pool.close().await;
         result
     }
@@ -135,6 +162,7 @@ impl Database {
             // A start waits for another replica's migration, or for a dump, for as long as that takes.
             connection.close_on_drop();
             sqlx::raw_sql("SET lock_timeout = 0").execute(&mut *connection).await?;
+            sqlx::raw_sql(DROP_PLACEHOLDERS).execute(&mut *connection).await?;
         }
         tokio::select! {
             result = Self::run_migrations(&mut connection, config, self.is_sqlite) => result,

@@ -17,6 +17,9 @@ use crate::{
 /// Follows each value that is decoded. An appended field that the value lacks then reads as 0, `None` or empty.
 const FIELD_PADDING: [u8; 8] = [0; 8];
 
+/// Version 0.3.0 skips records of the later kinds.
+const MAX_CRITICAL_KIND: u16 = 8;
+
 #[derive(Default)]
 pub(crate) struct LogEntry {
     /// Rises with each entry, and is at least the Unix time in milliseconds.
@@ -35,6 +38,9 @@ pub(crate) struct LogEntry {
     pub merged_hashes: Vec<([u8; 32], u64)>,
     pub recoveries: Vec<Recovery>,
     pub scim_resources: Vec<ResourceRecord>,
+    /// The digest and version of the directory from which this entry infers its accounts. With version 0, the entry has
+    /// merged the branch that signed it.
+    pub inferences: Vec<([u8; 32], u64)>,
 }
 
 /// Without an account, it removes the name's.
@@ -60,7 +66,7 @@ impl<'de> Deserialize<'de> for AccountRecord {
 macro_rules! for_each_field {
     ($operation:ident) => {
         $operation!(accounts 0, directory 1, audit 2, marks 3, deliveries 4, replies 5, merged_hashes 6, recoveries 7,
-            scim_resources 8)
+            scim_resources 8, inferences 9)
     };
 }
 
@@ -138,7 +144,12 @@ pub struct Recovery {
 impl LogEntry {
     pub fn encode(&self) -> Vec<u8> {
         fn create_record(kind: u16, value: &impl Serialize) -> Record {
-            Record { kind, is_critical: true, key: Box::default(), value: Some(encode(value).into()) }
+            Record {
+                kind,
+                is_critical: kind <= MAX_CRITICAL_KIND,
+                key: Box::default(),
+                value: Some(encode(value).into()),
+            }
         }
         let mut records = Vec::new();
         macro_rules! append { ($($field:ident $kind:literal),*) => {

@@ -26,7 +26,10 @@ pub enum Error {
          wrote the database, copy its `network-key` here, and otherwise copy this one there and restore the backup again"
     )]
     DivergedKeys,
-    #[error("there is no admin credential at {}; set admin.credential, or run `weir admin init`", .0.display())]
+    #[error(
+        "there is no admin credential at {0}; set admin.credential, or, if it is lost, run `weir admin add-admin NAME \
+         --offline --output {0}` beside `network-key`; `weir admin init` creates a new network"
+    )]
     NoAdminCredential(PathBuf),
     #[error("{} already exists, and is not overwritten", .0.display())]
     FileExists(PathBuf),

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use aws_lc_rs::hmac;
 use clap::ValueEnum;
 use serde::Deserialize;
-use sqlx::{AnyConnection, Row, any::AnyRow};
+use sqlx::{AnyConnection, Connection, Row, any::AnyRow};
 use weir_directory::{
     Authority, Contents, Directory, KeyChain, Name, Scope, StateDirectory, UnixSeconds, Update, decode, encode,
     migration,
@@ -13,6 +13,7 @@ use weir_directory::{
 
 use crate::{
     account::{Account, Accounts, AdminRole, Device, Invitation, Kind, UNKNOWN_GROUPS},
+    audit_seals::{Seals, select_sealed},
     database::{get_encoded, get_unsigned, select_rows},
     entry::{AuditEntry, Delivery, Import},
     error::Error,
@@ -26,9 +27,6 @@ pub(crate) const DIRECTORY_COPY_FILE: &str = "published-directory";
 const SEAL_FILE: &str = "audit-seals";
 /// A restoration set the expiry of each token to this or to 0.
 const VOID_EXPIRY: UnixSeconds = 1;
-
-/// The tags of the audit entries that version 0.1.0 wrote, by sequence number, as a later release computed them.
-type Seals = BTreeMap<u64, i64>;
 
 #[derive(Deserialize)]
 enum SealFile {
@@ -96,7 +94,11 @@ pub(crate) async fn load_earlier_state(connection: &mut AnyConnection, key_file:
     }
     accounts.values_mut().for_each(Account::adopt_token_groups);
     snapshot.accounts = accounts.into_iter().map(|(name, account)| (name, Arc::new(account))).collect();
-    reconcile_accounts(&mut snapshot.accounts, directory.contents(), key_file, directory.version());
+    // Version 0.2.0 also published the groups of a revoked name that has a new token.
+    let may_have_enrolled = |account: &Account, generation| {
+        account.invitations.iter().all(|it| it.used_generation.is_some() || it.serial_number < generation)
+    };
+    reconcile_accounts(&mut snapshot.accounts, directory.contents(), key_file, directory.version(), may_have_enrolled);
     remove_former_accounts(connection, &mut snapshot.accounts, directory.contents()).await?;
 
     let command_ids: Vec<i64> =
@@ -154,6 +156,7 @@ fn add_invitation(accounts: &mut BTreeMap<Name, Account>, row: &AnyRow, director
         get_unsigned(row, "expires_at")?,
         Some(invited.groups.clone()).filter(|_| get_unsigned(row, "expires_at").is_ok_and(|time| time > VOID_EXPIRY)),
     );
+    let (invited_kind, invited_groups) = (invited.kind, invited.groups.clone());
     let account = accounts.entry(name.clone()).or_insert_with(|| invited.clone());
     let enrolled_generation = account.devices.first().map_or(0, |device| device.generation);
     if enrolled_generation > generation {
@@ -166,6 +169,10 @@ fn add_invitation(accounts: &mut BTreeMap<Name, Account>, row: &AnyRow, director
         if expires_at <= VOID_EXPIRY && account.devices.is_empty() && account.kind == Kind::Technician {
             account.groups = UNKNOWN_GROUPS.to_vec();
         }
+    }
+    if enrolled_generation < generation && is_revoked(generation) && account.kind == invited_kind {
+        // As in that release, a reinstatement gets the groups of the newer of the two revoked rows.
+        account.groups = invited_groups;
     }
     account.invitations.push(Invitation {
         device: None,
@@ -205,6 +212,7 @@ pub(crate) async fn load_earlier_audit(
     connection: &mut AnyConnection,
     key_file: &KeyFile,
     state_directory: &StateDirectory,
+    contents: &Contents,
     import: &mut Import,
 ) -> Result<Vec<AuditEntry>, Error> {
     let compute_tag = |key: &hmac::Key, entry: &AuditEntry| {
@@ -219,34 +227,43 @@ pub(crate) async fn load_earlier_audit(
         Ok(Some(SealFile::Sealed(seals) | SealFile::Upgraded(seals))) if !seals.is_empty() => seal_sets.push(seals),
         _ => {}
     }
-    // Without seals, this is the first release after 0.1.0 to see the entries.
-    let is_sealed = |entry: &AuditEntry| {
-        seal_sets.is_empty()
-            || seal_sets.iter().any(|it| it.get(&entry.sequence) == Some(&compute_tag(&seal_key, entry)))
-    };
-    let mut entries = Vec::new();
+    let (mut entries, mut untagged) = (Vec::new(), Seals::new());
     for row in sqlx::query("SELECT * FROM audit_log ORDER BY sequence").fetch_all(connection).await? {
         let Some(entry) = parse_audit_row(&row).ok().filter(|entry| entry.sequence > 0) else { continue };
         match row.try_get::<i64, _>("tag").ok() {
             tag if tag == Some(compute_tag(&audit_key, &entry)) => {}
-            Some(0) if is_sealed(&entry) => import.untagged_count += 1,
+            Some(0) => _ = untagged.insert(entry.sequence, compute_tag(&seal_key, &entry)),
             _ => import.altered.push(entry.sequence),
         }
         entries.push(entry);
     }
+    let checkpoint_key = key_file.derive_hmac_key(b"weir/2 audit checkpoint");
+    let sealed = select_sealed(untagged.clone(), seal_sets, contents, &checkpoint_key);
+    import.untagged_count += sealed.len() as u64;
+    import.altered.extend(untagged.keys().filter(|sequence| !sealed.contains_key(sequence)));
+    import.altered.sort_unstable();
     Ok(entries)
 }
 
-/// Runs once the log has its first entry.
+/// Runs once the log has all that the tables hold. The audit rows from `first_difference` on return from the log.
 pub(crate) async fn delete_earlier_state(
     connection: &mut AnyConnection,
     state_directory: &StateDirectory,
+    first_difference: Option<u64>,
 ) -> Result<(), Error> {
     let statements = "DELETE FROM signed_state; DELETE FROM directory_records; DELETE FROM known_directories; \
                       DELETE FROM enrollments; DELETE FROM invitations; DELETE FROM lost_enrollments; \
                       DELETE FROM unfinished_requests; DELETE FROM used_group_ids; DELETE FROM audit_seals";
     if sqlx::query("SELECT 1 FROM signed_state").fetch_optional(&mut *connection).await?.is_some() {
-        sqlx::raw_sql(statements).execute(connection).await?;
+        let mut transaction = connection.begin().await?;
+        sqlx::raw_sql(statements).execute(&mut *transaction).await?;
+        if let Some(sequence) = first_difference {
+            sqlx::query("DELETE FROM audit_log WHERE sequence >= $1")
+                .bind(sequence as i64)
+                .execute(&mut *transaction)
+                .await?;
+        }
+        transaction.commit().await?;
     }
     for file_name in [DIRECTORY_COPY_FILE, SEAL_FILE] {
         let _ = std::fs::remove_file(state_directory.path().join(file_name));

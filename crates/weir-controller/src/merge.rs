@@ -13,9 +13,10 @@ use std::{
 use weir_directory::{Connector, Contents, Directory, GroupId, Name, Relay, Table};
 
 use crate::{
-    account::{Account, Accounts, Grant, Invitation, Kind, ProviderLink, UNKNOWN_GROUPS, list_changed_names},
+    account::{Account, Accounts, Device, Grant, Invitation, Kind, ProviderLink, UNKNOWN_GROUPS, list_changed_names},
     branch::Branch,
     entry::{Import, Marks, Recovery},
+    inference::Inferences,
     reconciliation::reconcile_accounts,
     snapshot::Snapshot,
     transaction::Transaction,
@@ -26,19 +27,29 @@ struct Side<'a> {
     accounts: &'a Accounts,
     contents: &'a Contents,
     marks: &'a Marks,
+    inferences: Inferences<'a>,
 }
 
 impl Transaction<'_> {
     /// Returns false if the log already includes `branch`.
     pub fn merge_branch(&mut self, branch: &Branch, recovery: &mut Recovery) -> bool {
-        let Branch { base, head, shared_count, .. } = branch;
-        if self.base.includes_position(head.position()) || self.is_merged(head.position().hash) {
-            return false;
+        let position = branch.head.position();
+        let is_new = !self.base.includes_position(position) && !self.is_merged(position.hash);
+        if is_new {
+            self.merge_states(branch, recovery);
         }
-        self.raise_version(head.version());
+        is_new
+    }
+
+    pub fn merge_states(&mut self, branch: &Branch, recovery: &mut Recovery) {
+        let Branch { base, head, shared_count, .. } = branch;
+        self.raise_version(head.version().max(head.directory.version()));
+        let inferences = Inferences::new(self.base, head, base);
+        self.entry.inferences.extend(inferences.iter_explained().map(|it| (it.digest, 0)));
         let (accounts, contents, marks) = (self.accounts.clone(), self.contents.clone(), self.marks.clone());
-        let own = Side { accounts: &accounts, contents: &contents, marks: &marks };
-        let other = Side { accounts: &head.accounts, contents: head.contents(), marks: &head.marks };
+        let own = Side { accounts: &accounts, contents: &contents, marks: &marks, inferences };
+        let inferences = Inferences::new(head, self.base, base);
+        let other = Side { accounts: &head.accounts, contents: head.contents(), marks: &head.marks, inferences };
         self.merge_topology(base, &own, head, recovery);
         self.contents.keep_revocations(other.contents);
         self.merge_accounts(base, [&own, &other], recovery);
@@ -62,7 +73,6 @@ impl Transaction<'_> {
         self.entry.merged_hashes.extend(branch.blocks.iter().map(|it| (it.compute_position().hash, *shared_count)));
         self.entry.audit.extend(branch.audit.iter().cloned());
         self.require_signature();
-        true
     }
 
     /// Takes what `directory` has although its log entries are lost, or are of an earlier release. Unless
@@ -75,6 +85,11 @@ impl Transaction<'_> {
         // Callers pass the newest directory first.
         let is_newest = is_trusted && version > self.base.directory.version() && self.entry.merged_hashes.is_empty();
         tracing::warn!(event = "directory_recovered", %source, version, is_fork = !is_newest);
+        // The changes of an import or of a merged branch in the same entry are no inference.
+        let is_import = self.base.blocks.is_empty() && self.base.directory.version() > 0;
+        if self.entry.merged_hashes.is_empty() && !is_import {
+            self.entry.inferences.push((digest, version));
+        }
         self.raise_version(version);
         self.entry.merged_hashes.push((digest, 0));
         let mut other = directory.contents().clone();
@@ -91,7 +106,7 @@ impl Transaction<'_> {
         self.contents.keep_revocations(&other);
         self.authority.oldest_key_index = self.authority.oldest_key_index.max(directory.head().oldest_key_index);
         let previous = self.accounts.clone();
-        reconcile_accounts(&mut self.accounts, &self.contents, self.key_file, self.entry.version);
+        reconcile_accounts(&mut self.accounts, &self.contents, self.key_file, self.entry.version, |_, _| true);
         for name in list_changed_names(&previous, &self.accounts) {
             let Some(mut account) = self.get_account(&name).filter(|it| it.is_revoked).cloned() else { continue };
             self.set_node_keys(&name, None);
@@ -178,8 +193,26 @@ impl Transaction<'_> {
         let mut names: BTreeSet<_> = nodes.cloned().collect();
         sides.iter().for_each(|side| names.extend(list_changed_names(&base.accounts, side.accounts)));
         for name in names {
-            let (shared, originals) =
-                (base.get_account(&name), sides.map(|it| it.accounts.get(&name).map(Arc::as_ref)));
+            let (shared, stored) = (base.get_account(&name), sides.map(|it| it.accounts.get(&name).map(Arc::as_ref)));
+            let recorded = [0, 1].map(|index| {
+                let (Side { inferences, marks, .. }, opposite) = (sides[index], stored[1 - index]);
+                inferences.undo_changes(&name, stored[index], opposite, &self.contents, marks.staff_version)
+            });
+            let originals = recorded.each_ref().map(Option::as_ref);
+            // Only the directory records the revocation of a name that a branch does not know.
+            let find_revocation_version = |index: usize| {
+                let [generation, opposite, shared] =
+                    [sides[index].contents, sides[1 - index].contents, base.contents()]
+                        .map(|it| it.get_minimum_generation(name.as_str()));
+                let is_revoked = originals[index].is_none() && generation > shared && generation != opposite;
+                match sides[index].inferences.find_source(generation).filter(|_| is_revoked) {
+                    Some((inference, is_explained)) => {
+                        (!is_explained && generation > opposite).then_some(inference.entry_version)
+                    }
+                    None => is_revoked.then_some(self.entry.version),
+                }
+            };
+            let revocation_version = find_revocation_version(0).max(find_revocation_version(1));
             let [own, other] = [0, 1].map(|index| {
                 let mut account = originals[index].map(|it| translate_account(it, &id_maps[index]));
                 // A staff list also sets the technicians that it leaves as they are, and those that it does not know.
@@ -208,6 +241,12 @@ impl Transaction<'_> {
                 }
                 (own, other) => own.or(other),
             };
+            let account = account.map(|mut account| {
+                if let Some(version) = revocation_version.filter(|_| !account.is_revoked) {
+                    account.revoke(version);
+                }
+                account
+            });
             self.publish_merged_account(&name, account, originals, sides[1].contents);
         }
     }
@@ -226,15 +265,8 @@ impl Transaction<'_> {
         };
         account.devices.retain(|device| !self.contents.is_revoked(name, device.generation));
         let topology_kind = Kind::find_in_topology(&self.contents, name.as_str());
-        // Only the directory records the revocation of a name that a branch does not know. An equal generation came
-        // with the other branch's directory, which can arrive before its log.
-        let generations = [self.base.contents(), other_contents].map(|it| it.get_minimum_generation(name.as_str()));
-        let is_revoked_by_name = account.kind == Kind::Technician
-            && generations[0] != generations[1]
-            && generations.iter().zip(originals).any(|(generation, it)| it.is_none() && *generation > 0);
         if !account.is_revoked
-            && (is_revoked_by_name
-                || topology_kind != matches!(account.kind, Kind::Relay | Kind::Connector).then_some(account.kind))
+            && topology_kind != matches!(account.kind, Kind::Relay | Kind::Connector).then_some(account.kind)
         {
             account.revoke(self.entry.version);
         }
@@ -262,12 +294,14 @@ fn join_accounts(shared: Option<&Account>, sides: [&Account; 2]) -> Account {
     let select_later =
         |get_version: fn(&Account) -> u64| sides[usize::from(get_version(sides[1]) > get_version(sides[0]))];
     let (later, regrouped) = (select_later(|it| it.version), select_later(|it| it.groups_version));
+    let has_set_access = later.grants != shared.grants || later.groups_version != shared.groups_version;
+    let granting = sides.into_iter().find(|side| !has_set_access && side.grants != shared.grants).unwrap_or(later);
     let is_kept =
         |grant: &&Grant| !shared.grants.contains(grant) || sides.iter().all(|side| side.grants.contains(grant));
     let mut account = Account {
         groups: regrouped.groups.clone(),
         groups_version: regrouped.groups_version,
-        grants: later.grants.iter().filter(is_kept).filter(|_| !has_revoked.contains(&true)).copied().collect(),
+        grants: granting.grants.iter().filter(is_kept).filter(|_| !has_revoked.contains(&true)).copied().collect(),
         devices: Vec::new(),
         invitations: Vec::new(),
         revocation_version: sides[0].revocation_version.max(sides[1].revocation_version),
@@ -284,8 +318,19 @@ fn join_accounts(shared: Option<&Account>, sides: [&Account; 2]) -> Account {
             let mut tokens = side.invitations.iter().filter(|it| it.used_generation == Some(generation));
             tokens.any(|token| find_use(opposite, token).flatten().is_some_and(|first| first < generation))
         };
-        let is_kept =
-            |generation| shared.find_device(generation).is_none() || opposite.find_device(generation).is_some();
+        // An admin has removed the token on the opposite side: before its use, or with nothing in its place.
+        let has_new_access = opposite.invitations.iter().any(|it| find_use(shared, it) != Some(it.used_generation))
+            || opposite.devices.iter().any(|it| shared.find_device(it.generation).is_none());
+        let has_revoked_token = |generation| {
+            let mut tokens = side.invitations.iter().filter(|it| it.used_generation == Some(generation));
+            opposite.version > shared.version
+                && (generation > opposite.version || !has_new_access)
+                && tokens.any(|token| find_use(shared, token) == Some(None) && find_use(opposite, token).is_none())
+        };
+        let is_kept = |generation| {
+            opposite.find_device(generation).is_some()
+                || (shared.find_device(generation).is_none() && !has_revoked_token(generation))
+        };
         account
             .devices
             .extend(side.devices.iter().filter(|it| is_kept(it.generation) && !is_second_use(it.generation)).cloned());
@@ -299,6 +344,16 @@ fn join_accounts(shared: Option<&Account>, sides: [&Account; 2]) -> Account {
     for side in sides.into_iter().filter(|side| side.get_subject() != account.get_subject()).collect::<Vec<_>>() {
         account.devices.retain(|device| !device.is_signed_in || side.find_device(device.generation).is_none());
     }
+    // A device that only a directory has shown lacks its keys and its name. A revocation that preceded it
+    // does not count.
+    for side in sides.into_iter().filter(|side| side.kind == later.kind && side.kind == Kind::Technician) {
+        let revocation_version = sides[0].revocation_version.max(sides[1].revocation_version);
+        let is_later =
+            |it: &&Device| it.generation >= revocation_version && shared.find_device(it.generation).is_none();
+        account.devices.extend(side.devices.iter().filter(|it| it.keys.is_none()).filter(is_later).cloned());
+    }
+    account.devices.sort_by_key(|it| (it.generation, it.keys.is_none(), it.name == Device::get_default_name()));
+    account.devices.dedup_by_key(|device| device.generation);
     account.devices.sort_by_key(|device| (device.name.clone(), Reverse(device.generation)));
     account.devices.dedup_by_key(|device| device.name.clone());
     account.invitations.sort_by_key(|it| {

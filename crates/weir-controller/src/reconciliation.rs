@@ -11,9 +11,16 @@ use crate::{
 };
 
 /// Removes the devices and tokens that `contents` revoke, and adds the enrollments that only they show. `version` is
-/// the directory's.
-pub(crate) fn reconcile_accounts(accounts: &mut Accounts, contents: &Contents, key_file: &KeyFile, version: u64) {
-    let mut enrollments = list_enrollments(contents, key_file);
+/// the directory's. `may_have_enrolled` says whether groups beside a minimum generation can mean an enrollment.
+pub(crate) fn reconcile_accounts(
+    accounts: &mut Accounts,
+    contents: &Contents,
+    key_file: &KeyFile,
+    version: u64,
+    may_have_enrolled: impl Fn(&Account, u64) -> bool,
+) {
+    let is_possible = |name: &Name, generation| accounts.get(name).is_none_or(|it| may_have_enrolled(it, generation));
+    let mut enrollments = list_enrollments(contents, key_file, is_possible);
     let nodes = contents.relays.iter().map(|(name, _)| name).chain(contents.connectors.iter().map(|(name, _)| name));
     let regrouped = contents.identities.iter().filter(|(_, entry)| entry.groups.is_some()).map(|(name, _)| name);
     let mut names: Vec<_> = accounts.keys().chain(enrollments.keys()).chain(nodes).chain(regrouped).cloned().collect();
@@ -35,7 +42,11 @@ struct Enrollment {
 }
 
 /// Returns each name's newest unrevoked enrollment that `contents` show.
-fn list_enrollments(contents: &Contents, key_file: &KeyFile) -> BTreeMap<Name, Enrollment> {
+fn list_enrollments(
+    contents: &Contents,
+    key_file: &KeyFile,
+    is_possible: impl Fn(&Name, u64) -> bool,
+) -> BTreeMap<Name, Enrollment> {
     let mut enrollments = BTreeMap::<Name, Enrollment>::new();
     let mut add_enrollment = |name: &Name, kind, generation, keys, groups| {
         let is_newest = enrollments.get(name).is_none_or(|it| it.device.generation <= generation);
@@ -48,7 +59,7 @@ fn list_enrollments(contents: &Contents, key_file: &KeyFile) -> BTreeMap<Name, E
         add_enrollment(&name, Kind::Technician, generation, None, groups);
     }
     for (name, entry) in contents.identities.iter().filter(|(_, entry)| entry.minimum_generation > 0) {
-        if let Some(groups) = entry.groups.clone() {
+        if let Some(groups) = entry.groups.clone().filter(|_| is_possible(name, entry.minimum_generation)) {
             add_enrollment(name, Kind::Technician, entry.minimum_generation, None, groups);
         }
     }

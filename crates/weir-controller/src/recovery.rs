@@ -12,12 +12,12 @@ use weir_enrollment::api::{HeldLog, Refusal};
 use crate::{
     account::{Account, list_changed_names},
     branch::{Branch, Upload},
-    catch_up::CatchUp,
+    catch_up::{CatchUp, EARLIER_REPLICA_TIMEOUT},
     controller::{CONTROLLER_ACTOR, Controller},
     entry::{AuditEntry, Recovery},
-    error::Error,
+    error::{Error, refuse_input},
     identities::{GroupNames, format_time, join_names},
-    import::{DIRECTORY_COPY_FILE, delete_earlier_state},
+    import::DIRECTORY_COPY_FILE,
     log_store::{Block, PAGE_SIZE, StoreStatus, append_blocks, load_blocks, save_signing_key},
     snapshot::{Replay, Snapshot},
     topology::{Change, compare_contents, create_change},
@@ -76,11 +76,14 @@ impl Controller {
             return Ok(());
         }
         self.read_own_copy().await?;
-        let (snapshot, period) = (self.get_snapshot(), self.config.catch_up_period);
         self.catch_up.send_if_modified(|it| {
             it.iter_mut().for_each(|state| state.record_status(status));
             false
         });
+        if !self.prepare_import().await? {
+            return Ok(());
+        }
+        let (snapshot, period) = (self.get_snapshot(), self.config.catch_up_period);
         let evidence = self.catch_up.borrow().as_ref().and_then(|it| it.find_evidence(&snapshot, period));
         match evidence {
             Some(source) if !self.branches.lock().await.has_upload_in_progress() => {
@@ -90,10 +93,35 @@ impl Controller {
         }
     }
 
+    /// Returns false while a replica of an earlier release may still write to the tables that the log is to import.
+    async fn prepare_import(&self) -> Result<bool, Error> {
+        let snapshot = self.get_snapshot();
+        let is_shared_import =
+            snapshot.blocks.is_empty() && snapshot.directory.version() > 0 && !self.database.is_sqlite;
+        let idle_time =
+            self.catch_up.borrow().as_ref().filter(|it| !it.has_reloaded_tables).map(CatchUp::get_idle_time);
+        match idle_time.filter(|_| is_shared_import) {
+            None => Ok(true),
+            Some(time) if time < EARLIER_REPLICA_TIMEOUT => Ok(false),
+            Some(_) => {
+                self.reload_earlier_state().await?;
+                self.catch_up.send_modify(|state| state.iter_mut().for_each(|state| state.has_reloaded_tables = true));
+                Ok(true)
+            }
+        }
+    }
+
     /// Ends the catch-up on an admin's word that the missing relays will not report.
     pub(crate) async fn skip_catch_up(&self, actor: &str) -> Result<(), Error> {
         let has_own_copy = self.log_copy.get_held_log().await.position.sequence > 0;
         self.read_own_copy().await?;
+        if !self.prepare_import().await? {
+            tokio::time::sleep(EARLIER_REPLICA_TIMEOUT).await;
+            if !self.prepare_import().await? {
+                let message = "a replica of an earlier release still uses the database; stop or upgrade it";
+                return Err(refuse_input(None, message).into());
+            }
+        }
         let Err(state) = self.check_caught_up() else { return Ok(()) };
         let record_skip = |transaction: &mut Transaction<'_>, recovery: &mut Recovery| {
             transaction.record_audit("skip-catch-up", "", state.to_string());
@@ -139,8 +167,15 @@ impl Controller {
             }
             Ok(())
         };
+        // The tables explain the directories that their release has signed, so they come first.
+        let has_log = !self.get_snapshot().blocks.is_empty();
+        if has_log {
+            self.retire_earlier_tables().await?;
+        }
         let ((), snapshot) = self.write(actor, WriteMode::Recovery, record_catch_up).await?;
-        delete_earlier_state(&mut *self.database.pool.acquire().await?, &self.state_directory).await?;
+        if !has_log {
+            self.retire_earlier_tables().await?;
+        }
         tracing::info!(event = "caught_up", source, version = snapshot.directory.version());
         self.catch_up.send_if_modified(|it| it.take_if(|state| is_same(state)).is_some());
         Ok(())
@@ -490,7 +525,7 @@ impl Transaction<'_> {
     }
 
     /// Adds `recovery` to the audit log and to the report of `weir admin recover`, unless it is empty.
-    fn record_recovery(&mut self, recovery: Recovery) {
+    pub fn record_recovery(&mut self, recovery: Recovery) {
         if recovery.restored.is_empty() && recovery.not_restored.is_empty() {
             return;
         }

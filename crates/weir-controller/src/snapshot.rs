@@ -12,6 +12,7 @@ use crate::{
     device_names::FormerDevice,
     entry::{AccountRecord, Delivery, LogEntry, Marks, Recovery},
     error::Error,
+    inference::Inference,
     key_file::KeyFile,
     scim_resources::Resources,
 };
@@ -45,6 +46,8 @@ pub(crate) struct Snapshot {
     pub connector_periods: OrdMap<Name, Vec<EnrollmentPeriod>>,
     /// By technician, oldest first. The access record still names them.
     pub former_devices: OrdMap<Name, Vec<FormerDevice>>,
+    /// Oldest first.
+    pub inferences: Vec<Arc<Inference>>,
     pub recovery: Option<Arc<Recovery>>,
     pub blocks: Vector<BlockSummary>,
     /// The version and issue time of `directory`, of the recent ones, and of the one before those.
@@ -85,6 +88,7 @@ impl Snapshot {
             scim: Resources::default(),
             connector_periods: OrdMap::new(),
             former_devices: OrdMap::new(),
+            inferences: Vec::new(),
             recovery: None,
             blocks: Vector::new(),
             history: Vec::new(),
@@ -193,6 +197,7 @@ impl Snapshot {
             self.history.drain(..first_index.unwrap_or(0));
             self.history.push((head.version, head.issued_at));
         }
+        let before = (!entry.inferences.is_empty()).then(|| self.accounts.clone());
         for AccountRecord(name, account) in &entry.accounts {
             let previous = match account {
                 Some(account) => self.accounts.insert(name.clone(), account.clone()),
@@ -211,6 +216,13 @@ impl Snapshot {
             }
             let grants = account.iter().flat_map(|it| &it.grants);
             self.grant_expiries.extend(grants.map(|grant| (grant.expires_at, name.clone())));
+        }
+        for &(digest, directory_version) in &entry.inferences {
+            self.inferences.retain(|it| it.digest != digest);
+            if let Some(before) = before.clone().filter(|_| directory_version > 0) {
+                let (entry_version, after) = (entry.version, self.accounts.clone());
+                self.inferences.push(Arc::new(Inference { digest, directory_version, entry_version, before, after }));
+            }
         }
         entry.scim_resources.iter().for_each(|record| self.scim.apply_record(record, entry.version));
         for (command_id, delivery) in &entry.deliveries {

@@ -94,8 +94,14 @@ impl Controller {
         let mut earlier_audit = Vec::new();
         if base.blocks.is_empty() && base.directory.version() > 0 {
             let import = &mut transaction.marks.import;
-            earlier_audit =
-                load_earlier_audit(&mut guard.connection, &self.key_file, &self.state_directory, import).await?;
+            earlier_audit = load_earlier_audit(
+                &mut guard.connection,
+                &self.key_file,
+                &self.state_directory,
+                &transaction.contents,
+                import,
+            )
+            .await?;
         }
         if base.blocks.is_empty() || *authority.chain() != base.directory.head().chain {
             save_signing_key(&mut guard.connection, &self.key_file, &authority).await?;
@@ -206,9 +212,11 @@ impl<'a> Transaction<'a> {
             || self.authority.oldest_key_index != head.oldest_key_index
             || self.authority.controllers != head.controllers;
         if is_first || has_new_head || self.contents != *base.contents() {
-            let (version, expires_at) = (self.entry.version, self.now + self.config.directory_lifetime.as_secs());
+            // A replica whose clock is behind must not replace a valid directory by one that has expired.
+            let (version, issued_at) = (self.entry.version, self.now.max(head.issued_at));
+            let expires_at = issued_at + self.config.directory_lifetime.as_secs();
             let signed =
-                self.authority.sign_changes(Some(&base.directory), &self.contents, version, self.now, expires_at);
+                self.authority.sign_changes(Some(&base.directory), &self.contents, version, issued_at, expires_at);
             let update =
                 if is_first { signed.create_update(0, Scope::Full) } else { signed.create_delta(&base.directory) };
             self.entry.directory.push(update);

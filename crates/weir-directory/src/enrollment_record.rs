@@ -94,6 +94,15 @@ impl Contents {
             && generation < self.get_name_cutoff(name)
             && self.enrollments.get(&Fingerprint::new(&(name, generation, keys), ENROLLMENT_FINGERPRINT_BITS)).is_none()
     }
+
+    /// Returns the first sequence number after each checkpoint of the audit log.
+    pub fn list_checkpoint_bounds(&self) -> BTreeSet<u64> {
+        self.checkpoints.iter().map(|(_, bound)| *bound).collect()
+    }
+
+    pub fn has_checkpoint(&self, tag: &[u8]) -> bool {
+        self.checkpoints.get(&compute_mark_key(&tag)).is_some()
+    }
 }
 
 #[cfg(test)]

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use sqlx::{AnyConnection, Row};
 use weir_directory::access::{AccessBatch, UnixMilliseconds};
 
-use super::{AccessRow, to_column};
+use super::AccessRow;
 use crate::{
     database::get_unsigned,
     error::Error,
@@ -22,6 +22,7 @@ const NO_END: UnixMilliseconds = u64::MAX;
 #[derive(Debug, Clone)]
 struct Source {
     process: u64,
+    started_at: UnixMilliseconds,
     /// No other process has run since. Version 0.3.0 does not report it.
     covered_since: Option<UnixMilliseconds>,
     complete_until: UnixMilliseconds,
@@ -29,13 +30,9 @@ struct Source {
 }
 
 impl Source {
-    fn get_start_time(&self) -> UnixMilliseconds {
-        to_column(self.process / 1000) as u64
-    }
-
     /// Returns whether this process has handed its streams to `next`.
     fn has_handed_over(&self, next: &Self) -> bool {
-        self.is_final && next.get_start_time() <= self.complete_until
+        self.is_final && next.started_at <= self.complete_until
     }
 }
 
@@ -60,8 +57,8 @@ impl History {
         for index in 0..self.sources.len() {
             let (previous, source) = (index.checked_sub(1).map(|it| &self.sources[it]), &self.sources[index]);
             // A disk that was restored or read-only can hold the stop time of an earlier process.
-            let is_plausible = |time: &u64| previous.is_none_or(|it| *time >= it.get_start_time());
-            let end = source.covered_since.filter(is_plausible).unwrap_or(source.get_start_time());
+            let is_plausible = |time: &u64| previous.is_none_or(|it| *time >= it.started_at);
+            let end = source.covered_since.filter(is_plausible).unwrap_or(source.started_at);
             let is_reported = source.covered_since.is_some() && previous.is_none_or(|it| it.covered_since.is_some());
             match previous {
                 Some(previous) if !previous.is_final => {
@@ -73,7 +70,7 @@ impl History {
                 _ => {}
             }
         }
-        let (start, last_period) = (self.sources.iter().map(|it| it.complete_until).max(), self.periods.last());
+        let (start, last_period) = (self.sources.last().map(|it| it.complete_until), self.periods.last());
         // The connector may have been enrolled since its last batch.
         let enrolled_at =
             last_period.filter(|_| start.is_none() || self.periods.len() > 1).map_or(0, |it| it.enrolled_at);
@@ -105,13 +102,13 @@ impl History {
 
     /// Returns a time by which every stream of `process` has ended.
     fn find_latest_end(&self, process: u64) -> UnixMilliseconds {
-        let sources = &self.sources[self.sources.partition_point(|it| it.process < process)..];
+        let sources = &self.sources[self.sources.iter().position(|it| it.process == process).unwrap_or(0)..];
         let removed_at = self.periods.last().and_then(|it| it.revoked_at).map(|time| time + REVOCATION_DELAY_MS);
         // The source of a stream that outlasts its retention may have been deleted.
         let Some(mut last) = sources.first() else { return removed_at.unwrap_or(NO_END) };
         for next in &sources[1..] {
             if !last.has_handed_over(next) {
-                let restarted_at = next.get_start_time().max(next.covered_since.unwrap_or(0));
+                let restarted_at = next.started_at.max(next.covered_since.unwrap_or(0));
                 return restarted_at.max(last.complete_until);
             }
             last = next;
@@ -130,11 +127,12 @@ impl Histories {
         now: UnixMilliseconds,
     ) -> Result<Self, Error> {
         let mut histories = BTreeMap::<String, History>::new();
-        let statement =
-            "SELECT * FROM access_sources LEFT JOIN access_coverage USING (connector, process) ORDER BY process";
+        let statement = "SELECT *, COALESCE(started_at, ABS(process / 1000)) AS start_time FROM access_sources \
+             LEFT JOIN access_coverage USING (connector, process) ORDER BY start_time, process";
         for row in sqlx::query(statement).fetch_all(&mut *connection).await? {
             histories.entry(row.try_get("connector")?).or_default().sources.push(Source {
                 process: row.try_get::<i64, _>("process")? as u64,
+                started_at: get_unsigned(&row, "start_time")?,
                 covered_since: row.try_get::<Option<i64>, _>("covered_since")?.map(|time| time as u64),
                 complete_until: get_unsigned(&row, "complete_until")?,
                 is_final: get_unsigned(&row, "is_final")? != 0,
@@ -213,7 +211,7 @@ mod tests {
                 let complete_until = if is_final { time } else { random.random_range(serving_since..time) };
                 if is_known {
                     let (process, covered_since) = (started_at * 1000, Some(covered_since));
-                    history.sources.push(Source { process, covered_since, complete_until, is_final });
+                    history.sources.push(Source { process, started_at, covered_since, complete_until, is_final });
                 }
                 undelivered.extend(if is_known {
                     (!is_final).then_some((complete_until, time))

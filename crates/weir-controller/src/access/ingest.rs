@@ -10,7 +10,7 @@ use weir_directory::{
     encode,
 };
 
-use super::to_column;
+use super::{get_unix_milliseconds, to_column};
 use crate::{
     controller::Controller,
     database::{Query, format_parameters, get_unsigned},
@@ -19,6 +19,8 @@ use crate::{
 
 /// Rows per statement.
 const CHUNK_LENGTH: usize = 64;
+/// A connector's time that is further ahead of the controller's comes from a wrong clock.
+const MAX_CLOCK_OFFSET_MS: u64 = 5000;
 /// A device has at most this many errors, whatever it reports.
 const ERROR_TOPIC_COUNT: u32 = 16;
 
@@ -171,22 +173,30 @@ async fn advance_source(connection: &mut AnyConnection, connector: &Name, batch:
     let create_query =
         |statement: &'static str| sqlx::query(statement).bind(connector.as_str()).bind(batch.process as i64);
     let (first_sequence, end_sequence) = (to_column(batch.first_sequence), to_column(batch.get_end_sequence()));
+    // A time in the future would put a process after its successors, and hide their gaps.
+    let now = get_unix_milliseconds();
+    let limit_time =
+        |time: u64| to_column(if batch.coverage.is_some() && time > now + MAX_CLOCK_OFFSET_MS { now } else { time });
     // The update changes nothing, and locks the row.
     let query = create_query(
         "INSERT INTO access_sources VALUES ($1, $2, 0, $3, 0) ON CONFLICT (connector, process) \
-         DO UPDATE SET is_final = access_sources.is_final RETURNING end_sequence, complete_until",
+         DO UPDATE SET is_final = access_sources.is_final RETURNING end_sequence, complete_until, is_final",
     );
-    let source = query.bind(to_column(batch.process / 1000)).fetch_one(&mut *connection).await?;
+    let source = query.bind(limit_time(batch.process / 1000)).fetch_one(&mut *connection).await?;
     let stored_sequence = get_unsigned(&source, "end_sequence")? as i64;
     let stored_until = get_unsigned(&source, "complete_until")? as i64;
     if let Some(Coverage::Since(time)) = batch.coverage {
-        let query = create_query("INSERT INTO access_coverage VALUES ($1, $2, $3) ON CONFLICT DO NOTHING");
-        query.bind(to_column(time)).execute(&mut *connection).await?;
+        let query = create_query("INSERT INTO access_coverage VALUES ($1, $2, $3, $4) ON CONFLICT DO NOTHING");
+        query.bind(limit_time(time)).bind(limit_time(batch.process / 1000)).execute(&mut *connection).await?;
     }
     if first_sequence > stored_sequence {
         let resumed_at = batch.entries.first().map_or(batch.complete_until, |entry| entry.recorded_at);
         let query = create_query("INSERT INTO access_gaps VALUES ($1, $2, $3, $4, $5, $6) ON CONFLICT DO NOTHING");
-        let query = query.bind(stored_sequence).bind(first_sequence).bind(stored_until).bind(to_column(resumed_at));
+        let query = query
+            .bind(stored_sequence)
+            .bind(first_sequence)
+            .bind(stored_until.min(to_column(resumed_at)))
+            .bind(to_column(resumed_at));
         query.execute(&mut *connection).await?;
     } else if first_sequence < stored_sequence {
         // A late file arrives in several requests, each of which fills the start of its gap.
@@ -203,7 +213,11 @@ async fn advance_source(connection: &mut AnyConnection, connector: &Name, batch:
         "UPDATE access_sources SET end_sequence = $3, complete_until = $4, is_final = is_final | $5 \
          WHERE connector = $1 AND process = $2",
     );
-    let query = query.bind(end_sequence.max(stored_sequence)).bind(to_column(batch.complete_until).max(stored_until));
+    // The newest batch decides, since the connector's clock may have been set back. An announcement has no time.
+    let is_newest =
+        end_sequence >= stored_sequence && batch.complete_until > 0 && get_unsigned(&source, "is_final")? == 0;
+    let complete_until = limit_time(batch.complete_until).max(if is_newest { 0 } else { stored_until });
+    let query = query.bind(end_sequence.max(stored_sequence)).bind(complete_until);
     query.bind(i64::from(batch.is_final)).execute(connection).await?;
     Ok(())
 }

@@ -37,11 +37,12 @@ CREATE TABLE IF NOT EXISTS access_sources (
     PRIMARY KEY (connector, process)
 );
 
--- Since when no other process of the connector has served. A process of version 0.3.0 has no row.
+-- When each process started, and since when no other process of the connector has served. A process of version 0.3.0 has no row.
 CREATE TABLE IF NOT EXISTS access_coverage (
     connector TEXT NOT NULL,
     process BIGINT NOT NULL,
     covered_since BIGINT NOT NULL,
+    started_at BIGINT NOT NULL,
     PRIMARY KEY (connector, process)
 );
 

@@ -117,8 +117,6 @@ impl Transaction<'_> {
                 name,
                 NewDevice { kind, groups, name: None, generation, keys, is_replacement: true, is_signed_in: false },
             );
-            // A certificate that was signed offline revokes the name's earlier one.
-            self.void_tokens_of_revoked_admins();
         }
         let account = Arc::make_mut(self.accounts.get_mut(name).expect("an enrolled admin has an account"));
         account.role = Some(certificate.get_role());

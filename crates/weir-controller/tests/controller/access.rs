@@ -212,6 +212,20 @@ async fn process_that_the_record_lacks_is_a_gap_and_a_removal_ends_it() {
     assert_eq!(list_outcomes(&network, &format!("--since {later}")).await, [""; 0]);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn process_that_started_with_a_fast_clock_hides_no_later_one() {
+    let network = Network::start().await;
+    let mut process = Process { started_at_ms: (get_unix_seconds() + 3600) * 1000, ..Process::start(&network).await };
+    let coverage = Some(Coverage::SinceEnrollment);
+    let batch = AccessBatch { coverage, ..process.create_batch(0, Vec::new()) };
+    process.send_batch(&batch).await.unwrap();
+    process.started_at_ms = (get_unix_seconds() + 1) * 1000;
+    process.send_batch(&AccessBatch { complete_until: process.started_at_ms, is_final: true, ..batch }).await.unwrap();
+    let batch = process.create_batch(0, vec![process.create_stream(1, "ada", "ssh", false)]);
+    process.send_batch(&AccessBatch { coverage: Some(Coverage::Since(process.started_at_ms)), ..batch }).await.unwrap();
+    assert_eq!(list_outcomes(&network, "").await, ["open null"]);
+}
+
 fn limit_rows(config: &mut weir_controller::ControllerConfig) {
     (config.access_retention, config.max_access_records) = (Duration::from_secs(2), NonZeroU64::new(2).unwrap());
 }

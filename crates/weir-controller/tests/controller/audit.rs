@@ -80,6 +80,17 @@ async fn edit_from_before_the_upgrade_is_found_by_the_earlier_tags_and_seals() {
 }
 
 #[tokio::test]
+async fn edit_of_an_untagged_entry_is_found_by_the_checkpoints_without_any_seals() {
+    const EDIT: &str = "DELETE FROM audit_seals; UPDATE audit_log SET actor = 'ada' WHERE sequence = 2";
+    for edit in ["DELETE FROM audit_seals", EDIT] {
+        let mut network = Network::extract_fixture("de75b2e", edit).await;
+        fs::remove_file(network.get_path("replica-0/audit-seals")).unwrap();
+        network.start_without_relays().await;
+        assert_eq!(network.run_admin("audit --verify").await.is_err(), edit == EDIT);
+    }
+}
+
+#[tokio::test]
 async fn edited_block_is_reported_and_stops_the_next_start() {
     let mut network = Network::start().await;
     edit_database(

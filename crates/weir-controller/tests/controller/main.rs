@@ -13,6 +13,7 @@ mod database_traffic;
 mod devices;
 mod enrollment;
 mod failover;
+mod inference;
 mod interruptions;
 mod json_api;
 mod known_issues;

@@ -314,6 +314,24 @@ async fn admins_who_were_added_after_the_backup_are_listed_and_are_no_leavers() 
 }
 
 #[tokio::test]
+async fn admin_credential_that_is_replaced_offline_keeps_its_tokens_until_a_revocation() {
+    let mut network = Network::start().await;
+    let mut relay = network.add_node("relay-0").await;
+    let tokens = [network.invite("ada").await, network.invite("bo").await];
+    restore_and_recover(&mut network, &mut relay, None).await;
+    fs::remove_file(network.get_path("admin")).unwrap();
+    assert!(network.run_admin("status").await.unwrap_err().contains("--offline"));
+    network.run_admin("add-admin admin --offline --output @admin").await.unwrap();
+    network.run_admin("add-admin grace --output @grace").await.unwrap();
+    network.run_admin("revoke --force cy").await.unwrap();
+    network.enroll(&tokens[0], "ada").await.unwrap();
+    let mut context = network.create_admin_context();
+    context.admin.credential = Some(network.get_path("grace"));
+    network.run_admin_as(&context, "revoke admin").await.unwrap();
+    assert_eq!(get_refusal(network.enroll(&tokens[1], "bo").await), Refusal::TokenExpired);
+}
+
+#[tokio::test]
 async fn add_admin_takes_no_name_that_only_the_directory_knows() {
     let mut network = Network::start().await;
     let (mut relay, _) = (network.add_node("relay-0").await, network.add_node("ada").await);

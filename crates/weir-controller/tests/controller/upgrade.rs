@@ -8,7 +8,7 @@ use weir_enrollment::{api::Refusal, get_unix_seconds};
 use crate::{
     merge::{restore_and_fork, restore_and_recover},
     staff::sync_rows,
-    support::*,
+    support::{postgresql::PostgreSql, *},
 };
 
 /// Runs a command with a file that the signing key `authority` has signed as earlier releases did. That of version
@@ -190,5 +190,109 @@ async fn node_that_version_0_1_0_removed_and_added_again_is_invited_like_a_new_o
     }
     for name in ["revoked", "revoked-again"] {
         assert!(network.run_admin(&format!("invite {name}")).await.unwrap_err().contains("--re-enroll"), "{name}");
+    }
+}
+
+/// The fixture's `backup` stands for the state at the first upgrade, and its database for that after the rollback.
+#[tokio::test]
+async fn upgrade_after_a_rollback_keeps_the_commands_of_both_releases() {
+    let mut reference = Network::extract_fixture("de75b2e", "").await;
+    reference.start_without_relays().await;
+    let mut network = Network::extract_fixture("de75b2e", "").await;
+    fs::copy(network.get_path("replica-0/controller.db"), network.get_path("later.db")).unwrap();
+    network.restore_stopped_disk(Some("backup")).await;
+    network.run_admin("skip-catch-up").await.unwrap();
+    network.run_admin("revoke ada").await.unwrap();
+    network.wait_for_own_copy().await;
+    network.stop_replica(0).await;
+    fs::copy(network.get_path("later.db"), network.get_path("replica-0/controller.db")).unwrap();
+    network.start_without_relays().await;
+
+    reference.run_admin("revoke ada").await.unwrap();
+    let list_rows = async |network: &Network, command, keys: &[&str]| -> Vec<Vec<_>> {
+        let rows = network.query_admin(command).await;
+        rows.as_array().unwrap().iter().map(|row| keys.iter().map(|key| row[key].clone()).collect()).collect()
+    };
+    for command in ["list technicians", "list relays", "list connectors"] {
+        let keys = ["name", "state", "groups"];
+        assert_eq!(list_rows(&network, command, &keys).await, list_rows(&reference, command, &keys).await);
+    }
+    let keys = ["actor", "action", "subject"];
+    let (actual, expected) = (list_rows(&network, "audit", &keys).await, list_rows(&reference, "audit", &keys).await);
+    assert!(expected.iter().all(|row| actual.contains(row)), "{actual:?}");
+    network.run_admin("audit --verify").await.unwrap();
+}
+
+#[tokio::test]
+async fn tables_that_nothing_authenticates_are_neither_merged_nor_deleted() {
+    let mut network = Network::extract_fixture("0.1.0", "").await;
+    fs::copy(network.get_path("replica-0/controller.db"), network.get_path("earlier.db")).unwrap();
+    network.start_without_relays().await;
+    network.wait_for_own_copy().await;
+    network.stop_replica(0).await;
+    let path = network.get_path("replica-0/controller.db");
+    fs::copy(network.get_path("earlier.db"), &path).unwrap();
+    execute_sqlite(
+        &path,
+        "INSERT INTO audit_log SELECT MAX(sequence) + 1, 1, 'admin', 'invite', 'di', '' FROM audit_log",
+    )
+    .await;
+    network.start_replica(0).await;
+    assert!(network.run_admin("skip-catch-up").await.unwrap_err().contains("After a rollback"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn import_waits_until_the_replicas_of_the_earlier_release_have_stopped() {
+    let database = PostgreSql::start(reserve_address());
+    let mut network = Network::extract_dump("de75b2e", &database);
+    network.start_replica(0).await;
+    let pool = sqlx::AnyPool::connect(&database.get_url()).await.unwrap();
+    let send_heartbeats = async {
+        loop {
+            sqlx::query("UPDATE network SET heartbeat_count = heartbeat_count + 1").execute(&pool).await.unwrap();
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::select! {
+        result = network.run_admin("skip-catch-up") => assert!(result.unwrap_err().contains("earlier release")),
+        never = send_heartbeats => never,
+    }
+    database.execute_sql("UPDATE enrollments SET name = 'ada-2' WHERE name = 'ada'");
+    wait_until("the import starts", async || network.run_admin("skip-catch-up").await.is_ok()).await;
+    assert_ne!(network.get_state("ada-2").await, "absent");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn dump_of_any_release_without_if_exists_loads_after_recover() {
+    let database = PostgreSql::start(reserve_address());
+    let clear_database = || database.execute_sql("DROP SCHEMA public CASCADE; CREATE SCHEMA public");
+    for release in ["0.1.0", "cdf109b", "de75b2e"] {
+        clear_database();
+        let mut network = Network::extract_dump(release, &database);
+        // The second dump is of this release.
+        for _ in 0..2 {
+            database.save_dump();
+            clear_database();
+            network.run_admin("recover").await.unwrap();
+            database.restore_dump();
+            network.start_replica(0).await;
+            wait_until("the catch-up ends", async || network.run_admin("skip-catch-up").await.is_ok()).await;
+            network.run_admin("access --user ada").await.unwrap();
+            network.stop_replica(0).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn revoked_token_of_an_earlier_release_has_set_the_groups_of_a_reinstatement() {
+    // `bo` has enrolled and is revoked. A later token without groups was revoked with it.
+    let edit = "DELETE FROM invitations WHERE name = 'bo'; \
+                INSERT INTO invitations (name, kind, group_ids, generation, secret_hash, expires_at, is_replacement) \
+                SELECT name, kind, x'00', generation + 1, zeroblob(32), 9999999999, 1 FROM enrollments WHERE name = 'bo'";
+    for (edit, has_groups) in [("", true), (edit, false)] {
+        let mut network = Network::extract_fixture("de75b2e", edit).await;
+        network.start_without_relays().await;
+        let reply = network.query_admin("invite bo --re-enroll").await;
+        assert_eq!(!reply["tokens"][0]["groups"].as_array().unwrap().is_empty(), has_groups);
     }
 }

@@ -152,9 +152,23 @@ impl Network {
 
     /// Extracts the SQLite network that `release` wrote, and runs `edit` on its database. The replica is not started.
     pub async fn extract_fixture(release: &str, edit: &'static str) -> Self {
+        let network = Self::extract_archive(release, "sqlite");
+        execute_sqlite(&network.get_path("replica-0/controller.db"), edit).await;
+        network
+    }
+
+    /// Extracts the PostgreSQL network that `release` wrote into `database`.
+    pub fn extract_dump(release: &str, database: &postgresql::PostgreSql) -> Self {
+        let mut network = Self::extract_archive(release, "postgresql");
+        database.load_dump(&network.get_path("dump.sql"));
+        network.config.database = Some(database.get_url());
+        network
+    }
+
+    fn extract_archive(release: &str, backend: &str) -> Self {
         let (directory, address) = (tempfile::tempdir().unwrap(), reserve_address());
         let archive =
-            format!("{}/../weir/tests/control_plane/fixtures/{release}/sqlite.tar.gz", env!("CARGO_MANIFEST_DIR"));
+            format!("{}/../weir/tests/control_plane/fixtures/{release}/{backend}.tar.gz", env!("CARGO_MANIFEST_DIR"));
         assert!(Command::new("tar").args(["-xf", &archive]).current_dir(&directory).status().unwrap().success());
         let config = ControllerConfig { catch_up_period: Duration::from_millis(200), ..Default::default() };
         let network = Self { directory, config, addresses: vec![address], replicas: vec![None] };
@@ -164,7 +178,6 @@ impl Network {
                 .unwrap();
         admin.controllers = vec![address.to_string()];
         admin.save(&network.get_path("admin")).unwrap();
-        execute_sqlite(&network.get_path("replica-0/controller.db"), edit).await;
         network
     }
 

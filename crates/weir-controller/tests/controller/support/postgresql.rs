@@ -93,6 +93,13 @@ impl PostgreSql {
         self.run_program("pg_dump", &["--clean", "--file=dump.sql", &self.get_url()]);
     }
 
+    /// Loads a dump from outside the server's directory.
+    pub fn load_dump(&self, path: &std::path::Path) {
+        fs::write(self.directory.path().join("dump.sql"), fs::read(path).unwrap()).unwrap();
+        std::os::unix::fs::chown(self.directory.path().join("dump.sql"), self.owner.map(|it| it.0), None).unwrap();
+        self.restore_dump();
+    }
+
     pub fn restore_dump(&self) {
         self.run_program(
             "psql",

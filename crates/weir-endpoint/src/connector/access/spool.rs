@@ -5,7 +5,7 @@
 //! the rest: `PROCESS-NUMBER-COVERAGE-CHECKSUM.batch`.
 
 use std::{
-    collections::HashMap,
+    collections::{HashMap, HashSet},
     fs, io,
     path::{Path, PathBuf},
     vec,
@@ -31,6 +31,8 @@ pub(super) struct Spool {
     directory: PathBuf,
     max_size: u64,
     writer: Mutex<Writer>,
+    /// Those that have been logged. Each upload tries them again.
+    unreadable_paths: Mutex<HashSet<PathBuf>>,
 }
 
 #[derive(Default)]
@@ -84,7 +86,7 @@ impl Spool {
     pub fn new(directory: PathBuf, process: u64, max_size: u64) -> Self {
         let batch = AccessBatch { process, ..AccessBatch::default() };
         let writer = Writer { batch, ..Writer::default() };
-        Self { directory, max_size, writer: Mutex::new(writer) }
+        Self { directory, max_size, writer: Mutex::new(writer), unreadable_paths: Mutex::default() }
     }
 
     /// Returns a batch without entries that makes the process known. The first call sets the coverage of all batches.
@@ -177,7 +179,12 @@ impl Spool {
             match read_file(&path) {
                 Ok(batch) => break (batch, vec![path]),
                 Err(error) if error.kind() == io::ErrorKind::NotFound => return None,
-                Err(_) => {}
+                Err(error) if error.kind() == io::ErrorKind::InvalidData => {}
+                Err(error) => {
+                    if self.unreadable_paths.lock().insert(path.clone()) {
+                        tracing::error!(event = "access_file_damaged", path = %path.display(), %error);
+                    }
+                }
             }
         };
         while batch.entries.len() < MAX_BATCH_LENGTH
