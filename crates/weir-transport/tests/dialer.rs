@@ -3,6 +3,7 @@
 mod support;
 
 use std::{
+    net::SocketAddr,
     sync::atomic::{AtomicUsize, Ordering},
     time::{Duration, Instant},
 };
@@ -10,7 +11,8 @@ use std::{
 use rustls::version::{TLS12, TLS13};
 use support::{mock::*, *};
 use weir_transport::{
-    DialError, Dialer, DialerConfig, HandshakeError, Interception, LinkTls, Mode, ModeSetting, Socket,
+    DialError, Dialer, DialerConfig, HandshakeError, Interception, LinkTls, Listener, ListenerConfig, Mode,
+    ModeSetting, Socket,
 };
 
 /// `ModeSetting::Proxy` keeps [`PROXY_TARGET`] away from the system resolver.
@@ -147,18 +149,43 @@ async fn errors_name_what_is_in_the_way() {
 }
 
 #[tokio::test]
-async fn an_answer_from_a_node_has_no_fallback() {
+async fn an_answer_from_a_node_has_a_fallback_only_if_its_key_is_wrong() {
     let forwarder = start_delayed_forwarder(start_node().await.address, Duration::ZERO).await;
     let (dialer, tls) = (build_dialer(ModeSetting::Auto, None), LinkTls::new(&get_client_key()));
     let addresses = [forwarder.address.to_string()];
     let result = dialer.dial(&addresses, |socket| tls.connect(socket, get_client_key().verifying_key())).await;
     assert_eq!(result.unwrap_err(), DialError::WrongKey { address: addresses[0].clone() });
+    assert_eq!(forwarder.take_connection_count(), 2);
     let error = HandshakeError::Rejected("revoked".into());
     let result = dialer.dial(&addresses, |_| async { Err::<(), _>(error.clone()) }).await;
     assert_eq!(result.unwrap_err(), DialError::Handshake { address: addresses[0].clone(), error });
     // A last connection shows that the forwarder has accepted every earlier one.
     dial_node(&dialer, &addresses).await.unwrap();
-    assert_eq!(forwarder.take_connection_count(), 3);
+    assert_eq!(forwarder.take_connection_count(), 2);
+}
+
+#[tokio::test]
+async fn a_load_balancer_that_routes_by_server_name_is_passed_by_websocket() {
+    let (node, default_backend) = (start_node().await.address, start_node_with_other_key().await);
+    let balancer = start_mock(move |stream| async move {
+        let mut hello = [0; 4096];
+        let length = stream.peek(&mut hello).await?;
+        let has_name = hello[..length].windows(9).any(|bytes| bytes == b"localhost");
+        forward_stream(stream, if has_name { node } else { default_backend }).await
+    });
+    let balancer = balancer.await;
+    let (dialer, port) = (build_dialer(ModeSetting::Auto, None), balancer.address.port());
+    assert_echo(&mut dial_node(&dialer, &[format!("localhost:{port}")]).await.unwrap()).await;
+    assert_eq!(dialer.get_mode(), Some(Mode::WebSocket));
+}
+
+async fn start_node_with_other_key() -> SocketAddr {
+    let listener = Listener::bind(ListenerConfig::new([get_loopback_address()])).await.unwrap();
+    let address = listener.local_addresses()[0];
+    tokio::spawn(listener.serve(|incoming, _permit| async move {
+        let _ = LinkTls::new(&get_client_key()).accept(incoming).await;
+    }));
+    address
 }
 
 #[tokio::test]

@@ -62,6 +62,11 @@ impl DialError {
         }
     }
 
+    /// Returns whether a proxy has answered as it does when its user has too many connections.
+    pub fn may_be_connection_limit(&self) -> bool {
+        matches!(self, Self::ProxyRefused { status: 403 | 429, .. })
+    }
+
     pub(super) fn from_connect_error(address: String, error: &io::Error) -> Self {
         match error.kind() {
             io::ErrorKind::ConnectionRefused => Self::Refused { address },
@@ -79,19 +84,21 @@ impl DialError {
         }
     }
 
-    /// Returns whether a Weir node answered, so that another mode would get the same answer.
+    /// Returns whether the expected node may have answered, so that another mode would get the same answer.
     pub(super) fn is_from_node(&self) -> bool {
-        matches!(
-            self,
-            Self::WrongKey { .. }
-                | Self::Handshake { error: HandshakeError::Rejected(_) | HandshakeError::Busy { .. }, .. }
-        )
+        matches!(self, Self::Handshake { error: HandshakeError::Rejected(_) | HandshakeError::Busy { .. }, .. })
     }
 
     /// Returns whether something on the path stated why it does not pass the connection.
     pub(super) fn is_diagnosis(&self) -> bool {
         self.is_from_node()
-            || matches!(self, Self::ProxyAuthentication { .. } | Self::ProxyRefused { .. } | Self::Intercepted { .. })
+            || matches!(
+                self,
+                Self::ProxyAuthentication { .. }
+                    | Self::ProxyRefused { .. }
+                    | Self::Intercepted { .. }
+                    | Self::WrongKey { .. }
+            )
     }
 
     /// Returns the error that says more about the cause, or `self` if they are equal in that.

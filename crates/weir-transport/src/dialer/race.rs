@@ -208,8 +208,9 @@ impl<'a> Race<'a> {
         if let Some(index) = fallback_index {
             if error.is_from_node() {
                 self.queue.remove(index);
-            } else if matches!(error, DialError::Intercepted { .. }) {
-                // An interceptor answers for every address alike, so the fallback moves to the front.
+            } else if matches!(error, DialError::Intercepted { .. } | DialError::WrongKey { .. }) {
+                // An interceptor answers for every address alike, so the fallback moves to the front. So does the default
+                // backend of a load balancer that routes by SNI, which only a WebSocket sends.
                 self.queue.make_contiguous()[..=index].rotate_right(1);
             }
         }
