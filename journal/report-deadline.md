@@ -1,6 +1,6 @@
 # The report's deadline
 
-**Decision: a link that survives its silence is silent 4 s after the last answered ping, whatever other bytes arrive. An unanswered ping is
+**Decision: the link of a client or connector is silent 4 s after the last answered ping, whatever other bytes arrive. An unanswered ping is
 repeated once per interval. Any byte ends the silence and starts the 4 s again.**
 
 The timeout used to start again with every byte and every late wakeup, so it had no bound ([links-4](bugs/links-4.md)).

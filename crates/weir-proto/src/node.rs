@@ -38,8 +38,8 @@ pub trait Node {
 
     fn handle_link_event(&mut self, now: Instant, link: LinkId, event: LinkEvent<Self::Circuit>);
 
-    /// A dial has failed because this process can open no further socket.
-    fn handle_descriptor_shortage(&mut self, _now: Instant) {}
+    /// A dial has failed because this process can open no further socket, or its proxy allows no further connection.
+    fn handle_connection_shortage(&mut self, _now: Instant) {}
 
     fn handle_record(&mut self, now: Instant, link: LinkId, connection: Connection, record: &mut [u8]) {
         self.links().note_received(now, link);

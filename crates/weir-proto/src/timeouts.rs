@@ -4,6 +4,8 @@ use std::time::Duration;
 
 /// How long a relay keeps the link and the circuits of a silent client, by default. Until then they may revive.
 pub(crate) const CLIENT_LINK_TIMEOUT: Duration = Duration::from_secs(60);
+/// The same for a link between a relay and a connector. A client's open waits as long for a silent connector.
+pub(crate) const CONNECTOR_LINK_TIMEOUT: Duration = Duration::from_secs(20);
 /// How long a client waits for one hop, beyond a few round trips of the first link.
 pub(crate) const HOP_TIMEOUT: Duration = Duration::from_secs(3);
 /// A hop refuses a circuit that has waited this long for its handshake, so that the client learns the cause within

@@ -263,8 +263,8 @@ impl ConnectionIo {
         }
     }
 
-    pub fn limit_retransmission_timeout(&self, limit: Option<std::time::Duration>) {
-        platform::limit_retransmission_timeout(&self.socket, limit);
+    pub fn limit_retransmission_timeout(&self, limit: Option<std::time::Duration>, grace: std::time::Duration) {
+        platform::limit_retransmission_timeout(&self.socket, limit, grace);
     }
 
     /// Returns the segments that were sent and lost since the last call.

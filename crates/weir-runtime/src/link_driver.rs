@@ -547,8 +547,9 @@ impl LinkDriver {
                 Action::Dial(link, connection, dial) => self.start_dial((link, connection), *dial),
                 Action::Disconnect(link, connection) => drop(self.remove_slot((link, connection))),
                 Action::LimitRetransmissionTimeout(link, limit) => {
+                    let grace = node.links().get(link).map(Link::silence_grace).unwrap_or_default();
                     let io = self.get_io((link, Connection::Interactive));
-                    io.into_iter().for_each(|io| io.limit_retransmission_timeout(limit));
+                    io.into_iter().for_each(|io| io.limit_retransmission_timeout(limit, grace));
                 }
                 Action::Close(link, farewell) => {
                     self.check_stalled_link(node);
@@ -679,6 +680,7 @@ impl LinkDriver {
         *slot = None;
         let result = result.unwrap_or(Err(None));
         let retry_after_ms = result.as_ref().err().and_then(|error| error.as_ref()?.get_retry_after_ms());
+        let is_limited = matches!(&result, Err(Some(error)) if error.may_be_connection_limit());
         let is_attached = match result {
             Ok((socket, records, received, route)) => {
                 self.last_dial_error = None;
@@ -702,8 +704,8 @@ impl LinkDriver {
             node.links().handle_refusal(link, retry_after_ms.into());
         } else {
             node.links().handle_failure(now, link, connection);
-            if tokio::net::TcpSocket::new_v4().is_err() {
-                node.handle_descriptor_shortage(now);
+            if is_limited || tokio::net::TcpSocket::new_v4().is_err() {
+                node.handle_connection_shortage(now);
             }
         }
         node.process_link_events(now);

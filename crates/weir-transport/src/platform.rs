@@ -69,21 +69,24 @@ pub fn limit_segment_size(socket: SockRef<'_>, bytes: u32) {
 }
 
 /// Sets `TCP_RTO_MAX_MS`, which only Linux 6.15 and later have, or with `None` restores its default. A limit also shortens
-/// the time after which the kernel ends the connection, so that timeout is off meanwhile, and the caller needs its own.
-pub fn limit_retransmission_timeout(socket: &Socket, limit: Option<std::time::Duration>) {
+/// the time after which the kernel ends the connection, so that is set to a minute more than `grace`, after which the caller
+/// closes the socket. The kernel keeps a closed socket, and retransmits on it, until that time.
+pub fn limit_retransmission_timeout(socket: &Socket, limit: Option<std::time::Duration>, grace: std::time::Duration) {
     #[cfg(target_os = "linux")]
     {
         const TCP_RTO_MAX_MS: libc::c_int = 44;
         const DEFAULT_LIMIT_MS: u128 = 120_000;
         let socket = SockRef::from(socket.tcp_stream());
         let limit_ms = limit.map_or(DEFAULT_LIMIT_MS, |limit| limit.as_millis().min(DEFAULT_LIMIT_MS));
+        let user_timeout_ms = (grace.as_millis() + 60_000).min(i32::MAX as u128);
+        let user_timeout = limit.map(|_| std::time::Duration::from_millis(user_timeout_ms as u64));
         let result = unix::set_option(&socket, libc::IPPROTO_TCP, TCP_RTO_MAX_MS, limit_ms as u32)
-            .and_then(|()| socket.set_tcp_user_timeout(limit.map(|_| std::time::Duration::from_secs(24 * 3600))));
+            .and_then(|()| socket.set_tcp_user_timeout(user_timeout));
         if let Err(error) = result {
             tracing::debug!(event = "socket_option_failed", option = "TCP_RTO_MAX_MS", %error);
         }
     }
-    let _ = (socket, limit);
+    let _ = (socket, limit, grace);
 }
 
 /// Sets `TCP_NOTSENT_LOWAT`. Does nothing on Windows, which has no such option.

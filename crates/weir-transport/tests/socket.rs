@@ -173,3 +173,17 @@ async fn a_tunnel_yields_between_frames_without_data() {
         assert!(poll_count >= 100, "poll_count = {poll_count}");
     }
 }
+
+/// The kernel keeps a closed socket until its user timeout. A kernel without `TCP_RTO_MAX_MS` sets neither option.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_limit_on_the_retransmission_timeout_ends_a_minute_after_the_grace() {
+    let socket = dial_socket(ModeSetting::Auto, start_node().await.address).await;
+    let get_user_timeout = || socket2::SockRef::from(socket.tcp_stream()).tcp_user_timeout().unwrap();
+    for grace in [20, 900].map(Duration::from_secs) {
+        weir_transport::platform::limit_retransmission_timeout(&socket, Some(Duration::from_secs(1)), grace);
+        assert!(get_user_timeout().is_none_or(|timeout| timeout == grace + Duration::from_secs(60)));
+        weir_transport::platform::limit_retransmission_timeout(&socket, None, grace);
+        assert_eq!(get_user_timeout(), None);
+    }
+}

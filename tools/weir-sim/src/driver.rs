@@ -193,7 +193,7 @@ impl Simulation {
         if self.socket_limits.get(&host).is_some_and(|&limit| self.count_sockets(host) >= limit) {
             let (now, machine) = (self.clock.now, &mut self.workers[worker].machine);
             with_node!(*machine, node => node.links().handle_failure(now, link, connection));
-            with_node!(*machine, node => node.handle_descriptor_shortage(now));
+            with_node!(*machine, node => node.handle_connection_shortage(now));
             with_node!(*machine, node => node.process_link_events(now));
             return Ok(());
         }

@@ -26,7 +26,7 @@ use crate::{
     handshake::{CONNECTOR_HOP_INDEX, Initiator},
     link::LinkId,
     timeouts::HOP_TIMEOUT,
-    wire::{Acceptance, HOP_COUNT, Introduction, Message, Reason, Teardown, Violation, decode_prefix},
+    wire::{Acceptance, HOP_COUNT, Introduction, Message, Notice, Reason, Teardown, Violation, decode_prefix},
 };
 
 /// Bounds the handshakes that one client has in flight. Standby circuits may use half.
@@ -53,6 +53,8 @@ pub(super) struct CircuitState {
     /// An idle session stays until then, so that a relay's sessions do not all move at once.
     pub move_at: Instant,
     pub history: History,
+    /// When the last relay last said that its link to the connector is silent.
+    pub connector_silent_at: Option<Instant>,
 }
 
 enum Stage {
@@ -102,6 +104,7 @@ impl Client {
             is_draining: false,
             move_at: now,
             history: History::default(),
+            connector_silent_at: None,
         };
         self.circuits.insert(key, circuit);
         state.next_subflow_id = state.next_subflow_id.wrapping_add(1);
@@ -268,6 +271,9 @@ impl Client {
             Vec::new()
         };
         let (initiator, handshake) = self.start_handshake(hop_index as u8, &next_hop, &payload)?;
+        if hop_index == usize::from(CONNECTOR_HOP_INDEX) {
+            self.network.links.send_notice(self.engine.circuits[key].attachment, Notice::KeepWhileSilent);
+        }
         let is_urgent = now >= self.get_urgent_time(now, session);
         self.engine.send_to_hop(key, hop_index - 1, &Message::Extend { next_hop, is_urgent, handshake: &handshake });
         let state = &mut self.circuits[key];

@@ -20,7 +20,7 @@ use crate::{
     handshake::CONNECTOR_HOP_INDEX,
     link::{Link, LinkHealth, LinkId},
     time::{Backoff, to_u32},
-    timeouts::SHED_TIME,
+    timeouts::{CONNECTOR_LINK_TIMEOUT, SHED_TIME},
     wire::{CloseReason, Notice, Reason, Teardown, Violation},
 };
 
@@ -152,6 +152,31 @@ impl Client {
         self.wake_session(key, now);
     }
 
+    /// The circuit stays, and its probe is answered if the connector's link revives.
+    fn handle_connector_silent(&mut self, now: Instant, circuit: CircuitKey, silence_ms: u16) {
+        let state = &mut self.circuits[circuit];
+        let (Some(path), Some(link)) = (state.path.clone(), self.network.links.get(state.link)) else { return };
+        let cause = Teardown::reported_by(Reason::ConnectorLinkLost, &path.relays[2]);
+        let cause = Teardown { neighbor: Some(path.connector.clone()), silence_ms: silence_ms.into(), ..cause };
+        let cause = add_transit_time(link, cause);
+        if state.is_ready() {
+            state.connector_silent_at = Some(now);
+            self.record_teardown(now, Some(&path), &cause);
+            self.handle_circuit_silent(now, circuit, &cause);
+            self.engine.probe_subflow(now, circuit);
+        } else if self.sessions[state.session].retries.backoff.failure_count() < LAST_RELAY_ATTEMPT_COUNT {
+            // Another last relay or a replica may answer at once. After those have failed, a build waits for its timeout.
+            self.handle_circuit_lost(now, circuit, &cause);
+        }
+    }
+
+    /// Whether the link at either end of the subflow is silent, as far as this client knows.
+    pub(super) fn is_subflow_silent(&self, subflow: &Subflow) -> bool {
+        let state = &self.circuits[subflow.circuit];
+        self.network.is_link_silent(state.link)
+            || (subflow.is_suspect() && state.connector_silent_at > Some(subflow.answered_at))
+    }
+
     pub(super) fn handle_notice(&mut self, now: Instant, circuit: CircuitKey, notice: Notice) {
         let Some(key) = self.circuits.get(circuit).map(|state| state.session) else { return };
         self.wake_session(key, now);
@@ -163,6 +188,8 @@ impl Client {
                 self.handle_circuit_silent(now, circuit, &teardown);
                 self.engine.probe_subflow(now, circuit);
             }
+            Notice::ConnectorSilent { silence_ms } => self.handle_connector_silent(now, circuit, silence_ms),
+            Notice::KeepWhileSilent => {}
             Notice::Draining { hop_index: CONNECTOR_HOP_INDEX.. } => self.stop_accepting(now, key),
             Notice::Draining { hop_index } => {
                 get_relay(hop_index).iter().for_each(|relay| self.network.record_symptom(now, relay, Symptom::Refused));
@@ -231,6 +258,9 @@ impl Client {
             let (SubflowState::Suspect(since), circuit) = (subflow.state, subflow.circuit) else { continue };
             let is_responsive = self.network.get_health(now, self.circuits[circuit].link) == LinkHealth::Responsive;
             let started_at = if is_responsive { since.max(self.network.get_last_silence()) } else { now };
+            // The last relay ends the circuit of a connector that stays silent.
+            let silent_at = self.circuits[circuit].connector_silent_at.filter(|&time| time > subflow.answered_at);
+            let started_at = silent_at.map_or(started_at, |_| started_at.max(since + CONNECTOR_LINK_TIMEOUT));
             let timeout = SUBFLOW_TIMEOUT + 2 * subflow.rtt();
             let report_at = if subflow.is_reported() { Instant::NEVER } else { started_at + timeout };
             let delivered_at = if self.network.get_overload_start(now).is_none() { delivered_at } else { now };
@@ -300,6 +330,9 @@ impl Client {
                 || is_site_unreachable
                 || (is_full && !has_detour)
                 || (is_connector_missing && state.retries.backoff.failure_count() > LAST_RELAY_ATTEMPT_COUNT);
+            if is_connector_missing && let Some(end) = self.network.find_silence_end(now, &state.route.site) {
+                state.offline_at = state.offline_at.max(Some(end.max(now + SITE_OFFLINE_TIMEOUT)));
+            }
             if is_final && (now > *state.offline_at.get_or_insert(now + SITE_OFFLINE_TIMEOUT) || has_no_replica) {
                 let reason = if is_connector_missing { Reason::SiteOffline } else { teardown.reason };
                 self.fail_requests(now, key, reason);

@@ -430,7 +430,7 @@ impl Node for Client {
         Ok(())
     }
 
-    fn handle_descriptor_shortage(&mut self, now: Instant) {
+    fn handle_connection_shortage(&mut self, now: Instant) {
         self.network.check.discard_dials(now);
         self.network.close_useless_link(now);
     }

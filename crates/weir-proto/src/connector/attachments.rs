@@ -21,8 +21,9 @@ use crate::{
         timeouts::{RESUME_TIMEOUT, UNKNOWN_RTT},
     },
     gossip::{MAX_GOSSIP_SIZE, STATUS_REFRESH_INTERVAL},
-    link::{Dial, Link, LinkId, LinkOptions, SERVER_HEARTBEAT, credit::CreditPolicy},
+    link::{Dial, Link, LinkId, LinkOptions, LinkTable, SERVER_HEARTBEAT, credit::CreditPolicy},
     time::{Backoff, to_u32},
+    timeouts::CONNECTOR_LINK_TIMEOUT,
     wire::{CloseReason, Gossip, PATH_RELAY_COUNT, Reason, RelayShortage},
 };
 
@@ -94,6 +95,13 @@ struct LinkState {
     must_announce_takeover: bool,
 }
 
+/// The relay's worker that a link leads to, and how many workers the relay has.
+#[derive(Clone, Copy)]
+pub(super) struct LinkSlot {
+    index: usize,
+    count: usize,
+}
+
 impl LinkState {
     fn is_usable(&self) -> bool {
         self.is_welcomed && !self.must_close
@@ -120,6 +128,20 @@ impl RelayState {
 
     fn find_link(&mut self, worker_index: u8, id: LinkId) -> Option<&mut LinkState> {
         self.find_index(worker_index, id).and_then(|index| self.links[index].as_mut())
+    }
+
+    fn clear_slot(&mut self, index: usize) {
+        self.links[index] = None;
+        if self.links.iter().all(Option::is_none) {
+            self.links = vec![None];
+        }
+    }
+
+    /// The links to all of a relay's workers fail together, which counts once.
+    fn record_failure(&mut self, now: Instant, rng: &mut StdRng) {
+        if self.backoff.is_due(now) {
+            self.backoff.record_failure(now, Duration::from_millis(100), Duration::from_secs(4), rng);
+        }
     }
 
     fn count_links(&self, worker_index: u8) -> usize {
@@ -155,6 +177,55 @@ impl Attachments {
             .values_mut()
             .filter(|relay| relay.needs_renewal)
             .for_each(|relay| relay.backoff = Backoff::default());
+    }
+
+    /// Empties the slot of a silent link. Its relay is not dialed for at least `dial_delay`.
+    pub fn release_link(
+        &mut self,
+        now: Instant,
+        (name, worker_index, id): (&Name, u8, LinkId),
+        dial_delay: Duration,
+        rng: &mut StdRng,
+    ) -> Option<LinkSlot> {
+        let relay = self.relays.get_mut(name)?;
+        let slot = LinkSlot { index: relay.find_index(worker_index, id)?, count: relay.links.len() };
+        relay.clear_slot(slot.index);
+        relay.record_failure(now, rng);
+        relay.backoff.postpone(now, dial_delay, rng);
+        self.check_at = now;
+        Some(slot)
+    }
+
+    pub fn is_slot_usable(&self, name: &Name, slot: LinkSlot) -> bool {
+        self.relays.get(name).and_then(|relay| relay.links.get(slot.index)?.as_ref()).is_some_and(LinkState::is_usable)
+    }
+
+    /// Returns whether link `id` has `slot` again. It replaces a dial that has not connected.
+    pub fn restore_link(
+        &mut self,
+        now: Instant,
+        links: &mut LinkTable<LinkCircuitKey>,
+        (worker_index, id): (u8, LinkId),
+        slot: LinkSlot,
+    ) -> bool {
+        let Some(link) = links.get(id) else { return false };
+        let Some(relay) = self.relays.get_mut(&link.peer().name) else { return false };
+        let (created_at, has_circuits) = (link.created_at(), link.circuit_count() > 0);
+        relay.links.resize_with(relay.links.len().max(slot.count), || None);
+        if let Some(state) = &mut relay.links[slot.index] {
+            // Only its own worker knows whether a dial has connected.
+            let is_pending = state.id.is_none_or(|it| {
+                state.worker_index == worker_index && links.get(it).is_none_or(|link| !link.is_connected())
+            });
+            if !is_pending {
+                return false;
+            }
+            state.id.into_iter().for_each(|it| links.close(it, CloseReason::Idle));
+        }
+        let state = LinkState { worker_index, id: Some(id), created_at, is_welcomed: true, ..LinkState::default() };
+        relay.links[slot.index] = Some(LinkState { has_circuits, ..state });
+        (relay.backoff, self.check_at) = (Backoff::default(), now);
+        true
     }
 
     /// The predecessor's `Close` can wait behind its queued data, or be discarded with that when it exits. So each relay
@@ -409,7 +480,7 @@ impl Connector {
         let options = LinkOptions {
             credit: CreditPolicy::for_endpoint(),
             heartbeat_interval: SERVER_HEARTBEAT,
-            silence_grace: Duration::ZERO,
+            silence_grace: CONNECTOR_LINK_TIMEOUT,
             max_gossip_size: MAX_GOSSIP_SIZE,
             tuning: self.shared.config.tuning,
         };
@@ -465,9 +536,14 @@ impl Connector {
             _ => {}
         }
         let Some(relay) = attachments.relays.get_mut(name) else { return };
-        relay.find_index(self.worker_index, id).into_iter().for_each(|index| relay.links[index] = None);
+        let index = relay.find_index(self.worker_index, id);
+        index.into_iter().for_each(|index| relay.clear_slot(index));
         if relay.links.iter().all(Option::is_none) {
-            (relay.links, relay.is_draining, relay.is_isolated, relay.shortage) = (vec![None], false, false, None);
+            (relay.is_draining, relay.is_isolated, relay.shortage) = (false, false, None);
+        }
+        // A link without a slot was silent, and has been counted as a failure then.
+        if index.is_none() && !matches!(reason, CloseReason::Refused(_)) {
+            return;
         }
         relay.has_revoked = reason == CloseReason::Refused(AdmissionError::Revoked);
         relay.needs_renewal =
@@ -478,9 +554,7 @@ impl Connector {
             }
             // A backoff would change the selection that closed this link, and the two would oscillate.
             CloseReason::Idle if !is_remote => {}
-            // The links to all of a relay's workers fail together, which counts once.
-            _ if !relay.backoff.is_due(now) => {}
-            _ => relay.backoff.record_failure(now, Duration::from_millis(100), Duration::from_secs(4), &mut self.rng),
+            _ => relay.record_failure(now, &mut self.rng),
         }
         if let CloseReason::Refused(_) = reason {
             attachments.last_refusal = Some(reason);

@@ -22,6 +22,7 @@ mod report;
 mod services;
 mod session;
 mod shared;
+mod silent_links;
 mod statistics;
 mod sweeps;
 mod teardowns;
@@ -135,6 +136,7 @@ pub struct Connector {
     messages: Vec<Message>,
     handshakes: HandshakeQueue<LinkCircuitKey>,
     lost_circuits: VecDeque<LostCircuits>,
+    released_links: Vec<silent_links::ReleasedLink>,
     tick_at: Instant,
     /// When the throttle has a token for a waiting stream.
     admit_at: Instant,
@@ -158,6 +160,7 @@ impl Connector {
             messages: Vec::new(),
             handshakes: HandshakeQueue::new(HANDSHAKE_COST),
             lost_circuits: VecDeque::new(),
+            released_links: Vec::new(),
             tick_at: Instant::ZERO,
             admit_at: Instant::NEVER,
             sweeps: Sweeps::default(),
@@ -261,6 +264,7 @@ impl Connector {
         if self.worker_index == 0 {
             self.maintain_shared_state(now);
         }
+        self.review_released_links(now);
         self.maintain_attachments(now);
         self.send_renewal();
     }
@@ -362,12 +366,15 @@ impl Node for Connector {
         Ok(())
     }
 
-    fn handle_descriptor_shortage(&mut self, now: Instant) {
+    fn handle_connection_shortage(&mut self, now: Instant) {
         self.shared.attachments.lock().check.discard_dials(now);
+        self.close_silent_link(now);
     }
 
     fn handle_link_event(&mut self, now: Instant, id: LinkId, event: LinkEvent<LinkCircuitKey>) {
-        if let LinkEvent::Closed { link, reason, is_remote } = event {
+        if let LinkEvent::Silent = event {
+            self.handle_link_silent(now, id);
+        } else if let LinkEvent::Closed { link, reason, is_remote } = event {
             let teardown = link.create_teardown(now, Reason::ConnectorLinkLost, reason);
             let teardown = Teardown { reporter: Some(self.shared.identity.name().clone()), ..teardown };
             // In this order, the first worker cannot take a recovery for finished before it has begun.

@@ -1,6 +1,8 @@
 //! Ends the connector's circuits, and reports their loss to the sessions that they carried.
 
-use super::{CircuitState, Connector, ConnectorSession, ConnectorShared, LinkCircuitKey, inbox::LinkCommand};
+use super::{
+    CircuitState, Connector, ConnectorSession, ConnectorShared, LinkCircuitKey, find_session, inbox::LinkCommand,
+};
 use crate::{
     Instant,
     endpoint::{
@@ -14,11 +16,13 @@ use crate::{
 /// About half a millisecond of reports. All of a failed relay's circuits at once would hold up the others for 0.1 s.
 const LOST_CIRCUITS_PER_ROUND: usize = 32;
 
-/// Circuits that their link has released and whose sessions have not been told yet.
+/// Circuits whose link has failed and whose sessions have not been told yet.
 pub(super) struct LostCircuits {
     keys: Vec<LinkCircuitKey>,
     teardown: Teardown,
     lost_at: Instant,
+    /// Their link is only silent, and still has them.
+    is_kept: bool,
 }
 
 impl ConnectorShared {
@@ -33,7 +37,22 @@ impl ConnectorShared {
 
 impl Connector {
     pub(super) fn queue_lost_circuits(&mut self, now: Instant, keys: Vec<LinkCircuitKey>, teardown: Teardown) {
-        self.lost_circuits.push_back(LostCircuits { keys, teardown, lost_at: now });
+        self.lost_circuits.push_back(LostCircuits { keys, teardown, lost_at: now, is_kept: false });
+    }
+
+    pub(super) fn queue_silent_circuits(&mut self, now: Instant, keys: Vec<LinkCircuitKey>, teardown: Teardown) {
+        self.lost_circuits.push_back(LostCircuits { keys, teardown, lost_at: now, is_kept: true });
+    }
+
+    /// The probe is answered if the link revives.
+    fn report_silent_circuit(&mut self, now: Instant, link_key: LinkCircuitKey, teardown: &Teardown) {
+        if let Some((handle, key)) = find_session(&self.circuits, link_key) {
+            self.dispatcher.use_session(handle, |session| {
+                session.engine.report_failure(now, key, teardown, MAX_MEASURED_SILENCE);
+                session.engine.probe_subflow(now, key);
+                session.review_at = now;
+            });
+        }
     }
 
     /// Returns whether more are waiting.
@@ -44,7 +63,8 @@ impl Connector {
         {
             let silence_ms = lost.teardown.silence_ms.saturating_add(to_u32((now - lost.lost_at).as_millis()));
             let (teardown, count) = (Teardown { silence_ms, ..lost.teardown.clone() }, lost.keys.len().min(quota));
-            lost.keys.drain(lost.keys.len() - count..).for_each(|key| self.destroy_circuit(now, key, &teardown));
+            let report = if lost.is_kept { Self::report_silent_circuit } else { Self::destroy_circuit };
+            lost.keys.drain(lost.keys.len() - count..).for_each(|key| report(self, now, key, &teardown));
             quota -= count;
             if !lost.keys.is_empty() {
                 self.lost_circuits.push_front(lost);

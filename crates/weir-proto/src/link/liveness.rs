@@ -86,6 +86,12 @@ impl<T: Copy> Link<T> {
         self.liveness.latest_rtt >= MIN_TIMEOUT
     }
 
+    /// The delay of a queue that explains a silence, or zero if there is no sign of one.
+    pub fn get_queue_delay(&self, now: Instant) -> Duration {
+        let is_queued = self.has_long_queue() || self.liveness.is_receiving(now);
+        if is_queued { self.liveness.latest_rtt.max(MIN_TIMEOUT) } else { Duration::ZERO }
+    }
+
     /// How much longer than the lowest RTT the last ping took, if it was sent after `since`.
     pub(super) fn get_pong_delay(&self, since: Instant) -> Option<Duration> {
         let liveness = &self.liveness;
@@ -182,6 +188,7 @@ impl Liveness {
         let travel_time = self.get_path_rtt() / 2;
         let earliest_failure_at = match (was_watched, self.is_passive) {
             (false, _) => now,
+            (true, false) if self.smoothed_rtt.is_none() => now,
             (true, false) => self.answered_ping_at + travel_time,
             (true, true) => self.last_received_at - travel_time,
         };

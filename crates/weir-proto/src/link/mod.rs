@@ -141,7 +141,7 @@ impl From<SignedCredential> for Peer {
 pub struct LinkOptions {
     pub credit: CreditPolicy,
     pub heartbeat_interval: Duration,
-    /// How long a silent link stays open. Zero for links between relays and connectors.
+    /// How long a silent link stays open. Zero for links between relays.
     pub silence_grace: Duration,
     pub max_gossip_size: usize,
     pub tuning: Tuning,
@@ -202,7 +202,7 @@ struct Circuit<T> {
     /// An encoded `Create` or `Created` that has not been sent.
     handshake_frame: Option<Box<[u8]>>,
     /// One bit per kind of notice that is queued.
-    queued_notices: u8,
+    queued_notices: u16,
 }
 
 /// Control that concerns one circuit. Flags in the circuit keep each kind from being queued twice.
@@ -383,6 +383,10 @@ impl<T: Copy> Link<T> {
 
     pub fn is_silent(&self) -> bool {
         self.liveness.is_silent
+    }
+
+    pub fn silence_grace(&self) -> Duration {
+        self.silence_grace
     }
 
     pub fn is_overdue(&self, now: Instant) -> bool {
@@ -597,10 +601,12 @@ fn get_circuit<T>(circuits: &mut Slab<Circuit<T>>, slot: Slot) -> Option<&mut Ci
     circuits.get_mut(slot.index as usize).filter(|circuit| circuit.id == slot.id)
 }
 
-fn get_notice_bit(notice: Notice) -> u8 {
+fn get_notice_bit(notice: Notice) -> u16 {
     match notice {
         Notice::ClientSilent => 1,
         Notice::Draining { hop_index } => 2 << hop_index.min(3),
         Notice::Overloaded { hop_index } => 32 << hop_index.min(2),
+        Notice::KeepWhileSilent => 1 << 8,
+        Notice::ConnectorSilent { .. } => 1 << 9,
     }
 }

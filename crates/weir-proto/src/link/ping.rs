@@ -19,6 +19,11 @@ impl<T: Copy> Link<T> {
         self.pings.slowest_pong
     }
 
+    /// Whether a pong has arrived from `time` on.
+    pub fn has_answered_since(&self, time: Instant) -> bool {
+        self.pings.slowest_pong.is_some_and(|(answered_at, _)| answered_at >= time)
+    }
+
     /// Returns how many accounts have cells that wait because the path takes no more. At a connector's full port
     /// they would wait on any relay, so they do not count.
     pub fn count_backlogged_accounts(&self) -> usize {

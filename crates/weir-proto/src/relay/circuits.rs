@@ -27,7 +27,7 @@ pub(super) struct Circuit {
     pub hop_index: u8,
     account: AccountId,
     pub previous: Attachment,
-    next: Option<Attachment>,
+    pub next: Option<Attachment>,
     /// The next hop has answered.
     pub is_extended: bool,
     /// The client's handshake message, while it waits in the queue. The circuit's unused floors pay for it.
@@ -41,6 +41,8 @@ pub(super) struct Circuit {
     pub activity: Activity,
     /// When `ClientSilent` passed, or `NEVER` if a cell has come from the client since.
     pub client_silent_at: Instant,
+    /// `KeepWhileSilent` has passed.
+    pub is_kept_while_silent: bool,
     /// This relay's own encoded message to the client. A newer one replaces it.
     pub reply: Option<Box<[u8]>>,
 }
@@ -140,6 +142,7 @@ impl Relay {
                 upstream_loads: Default::default(),
                 activity: Activity::default(),
                 client_silent_at: Instant::NEVER,
+                is_kept_while_silent: false,
                 reply: None,
             }))
         })
@@ -260,7 +263,7 @@ impl Relay {
     }
 
     /// Drops the circuit's cells and tells each side that still has it.
-    fn destroy_circuit(&mut self, key: CircuitKey, teardown: &Teardown) {
+    pub(super) fn destroy_circuit(&mut self, key: CircuitKey, teardown: &Teardown) {
         let Some(circuit) = self.circuits.remove(key) else { return };
         self.shared.circuit_count.fetch_sub(1, Relaxed);
         if let Entry::Occupied(mut entry) = self.circuit_counts.entry(circuit.account) {
@@ -287,24 +290,6 @@ impl Relay {
             && let Some((_, key)) = sizes.pop()
         {
             self.destroy_circuit(key, &teardown);
-        }
-    }
-
-    /// Tells both ends of each circuit that the client's link is silent. The circuits stay, in case it revives.
-    pub(super) fn report_silent_client(&mut self, now: Instant, id: LinkId) {
-        let sides = self.links.get(id).filter(|link| link.is_silent()).into_iter().flat_map(|link| link.circuits());
-        let keys: Vec<_> = sides.map(|side| side.key).collect();
-        // If a next hop is late too, this relay may be the one that is cut off, and the ends must not wait for roaming.
-        let mut next_links = keys.iter().filter_map(|&key| self.links.get(self.circuits.get(key)?.next?.link));
-        if next_links.any(|link| link.is_overdue(now)) {
-            return self.unreported_silent_links.push(id);
-        }
-        for key in keys {
-            let Some(circuit) = self.circuits.get_mut(key) else { continue };
-            circuit.client_silent_at = now;
-            for attachment in [Some(circuit.previous), circuit.next].into_iter().flatten() {
-                self.links.send_notice(attachment, Notice::ClientSilent);
-            }
         }
     }
 }

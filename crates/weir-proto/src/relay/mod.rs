@@ -5,6 +5,7 @@ mod forward;
 mod gossip;
 mod health;
 mod neighbors;
+mod notices;
 mod placement;
 mod publication;
 mod queue;
@@ -44,7 +45,7 @@ use crate::{
     handshake_queue::{HandshakeQueue, HandshakeRequest},
     link::{Connection, Incoming, LinkEvent, LinkId, LinkTable, Tuning},
     timeouts::CLIENT_LINK_TIMEOUT,
-    wire::{AccountId, CELL_SIZE, CloseReason, Notice, Teardown},
+    wire::{AccountId, CELL_SIZE, CloseReason, Teardown},
 };
 
 const HANDSHAKE_COST: Duration = Duration::from_micros(125);
@@ -278,17 +279,7 @@ impl Node for Relay {
             Incoming::Created { circuit, handshake } => self.handle_created(circuit.key, handshake),
             Incoming::Destroyed { circuits, teardown } => self.destroy_circuits(circuits, &teardown),
             Incoming::Violated { circuit, violation } => self.fail_circuit(circuit.key, violation.into()),
-            Incoming::Notice { circuit: CircuitSide { key, side }, notice } => {
-                // A client cannot speak for its entry relay.
-                let circuit = self.circuits.get_mut(key).filter(|circuit| side == Side::Next || circuit.hop_index > 0);
-                let Some(circuit) = circuit else { return Ok(()) };
-                if side == Side::Previous && notice == Notice::ClientSilent {
-                    circuit.client_silent_at = now;
-                }
-                if let Some(attachment) = circuit.get_attachment(side.opposite()) {
-                    self.links.send_notice(attachment, notice);
-                }
-            }
+            Incoming::Notice { circuit, notice } => self.handle_notice(now, circuit, notice),
             Incoming::Gossip(gossip) => self.handle_gossip(now, link, *gossip),
             Incoming::Update(_) => {}
             Incoming::Heartbeat(interval) => self.handle_peer_heartbeat(link, interval),
@@ -300,7 +291,7 @@ impl Node for Relay {
     fn handle_link_event(&mut self, now: Instant, id: LinkId, event: LinkEvent<CircuitSide>) {
         match event {
             LinkEvent::Connected | LinkEvent::Revived => {}
-            LinkEvent::Silent => self.report_silent_client(now, id),
+            LinkEvent::Silent => self.handle_link_silent(now, id),
             LinkEvent::Closed { link, reason, is_remote } => {
                 let teardown = self.handle_link_closed(now, id, &link, reason, is_remote);
                 let teardown = Teardown { reporter: Some(self.shared.name.clone()), ..teardown };

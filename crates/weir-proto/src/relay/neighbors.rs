@@ -14,10 +14,11 @@ use crate::{
     budget::Reservation,
     gossip::MAX_GOSSIP_SIZE,
     link::{
-        Dial, Link, LinkId, LinkOptions, LinkTable, MEMORY_REFUSAL, Peer, SERVER_HEARTBEAT,
+        Dial, Link, LinkHealth, LinkId, LinkOptions, LinkTable, MEMORY_REFUSAL, Peer, SERVER_HEARTBEAT,
         credit::{CreditPolicy, FLOOR_COST},
     },
     time::Backoff,
+    timeouts::CONNECTOR_LINK_TIMEOUT,
     wire::{AccountId, CloseReason, Gossip, Purpose, Reason, Teardown},
 };
 
@@ -88,6 +89,34 @@ pub(super) struct LinkLoss {
     pub failed_at: Instant,
     /// The peer's side closed a link that had been answering, as it does when its process ends.
     pub is_closed: bool,
+}
+
+/// How a link to a relay or connector has closed or become silent.
+pub(super) struct Departure {
+    name: Name,
+    reason: CloseReason,
+    /// Since when its pong was overdue, if it had been admitted and then stopped answering.
+    overdue_at: Option<Instant>,
+    /// It, or its dial, went unanswered.
+    is_silent: bool,
+    /// `None` if it was never admitted.
+    loss: Option<LinkLoss>,
+}
+
+impl Departure {
+    pub fn new(now: Instant, link: &Link<CircuitSide>, reason: CloseReason, is_remote: bool) -> Self {
+        let was_unanswered = link.is_welcomed()
+            && link.is_overdue(now)
+            && matches!(reason, CloseReason::Silent | CloseReason::ConnectionLost);
+        let waited = if link.is_connected() { link.get_ping_age(now) } else { now - link.created_at() };
+        let is_silent = reason == CloseReason::Silent || waited >= MIN_SILENT_PING_AGE;
+        let loss = link.is_welcomed().then(|| LinkLoss {
+            failed_at: now - link.create_teardown(now, Reason::RelayLinkLost, reason).silence(),
+            is_closed: is_remote && !is_silent && matches!(reason, CloseReason::ConnectionLost | CloseReason::Shutdown),
+        });
+        let overdue_at = was_unanswered.then(|| link.overdue_at());
+        Self { name: link.peer().name.clone(), reason, overdue_at, is_silent, loss }
+    }
 }
 
 pub(super) fn select_unreachable_relays<'a>(
@@ -181,7 +210,11 @@ impl Relay {
         LinkOptions {
             credit: CreditPolicy::for_relay(self.shared.credit_pool.clone(), config.circuit_buffer_limit, is_client),
             heartbeat_interval: if role == Role::Connector { SERVER_HEARTBEAT } else { IDLE_HEARTBEAT },
-            silence_grace: if is_client { config.client_link_timeout } else { Duration::ZERO },
+            silence_grace: match role {
+                Role::Client => config.client_link_timeout,
+                Role::Connector => CONNECTOR_LINK_TIMEOUT,
+                Role::Relay => Duration::ZERO,
+            },
             max_gossip_size: if is_client { Gossip::MAX_QUERY_SIZE } else { MAX_GOSSIP_SIZE },
             tuning: config.tuning,
         }
@@ -292,10 +325,11 @@ impl Relay {
     /// A relay cannot dial a connector, and a connector does not replace a link that answers.
     pub(super) fn adopt_answering_links(&mut self, now: Instant) {
         for &id in &self.infrastructure_links {
-            if let Some(link) = self.links.get(id).filter(|link| link.is_welcomed() && !link.is_overdue(now))
+            if let Some(link) = self.links.get(id).filter(|link| link.get_health(now) == LinkHealth::Responsive)
                 && let Some(neighbor) = self.neighbors.get_mut(&link.peer().name)
                 && (neighbor.is_down || neighbor.link.is_none())
-                && link.get_answered_ping_time() >= Some(neighbor.released_at)
+                && link.is_welcomed()
+                && link.has_answered_since(neighbor.released_at)
             {
                 *neighbor = Neighbor { link: Some(id), ..Neighbor::default() };
             }
@@ -385,7 +419,7 @@ impl Relay {
         }
         if *role != Role::Client {
             self.infrastructure_links.retain(|&other| other != id);
-            self.replace_neighbor_link(now, id, link, reason, is_remote);
+            self.replace_neighbor_link(now, id, Departure::new(now, link, reason, is_remote));
         }
         let circuit_reason = match (role, reason) {
             (Role::Client, CloseReason::Refused(error)) => Reason::Refused(error),
@@ -405,52 +439,36 @@ impl Relay {
         link.create_teardown(now, circuit_reason, reason)
     }
 
-    fn replace_neighbor_link(
-        &mut self,
-        now: Instant,
-        id: LinkId,
-        closed: &Link<CircuitSide>,
-        reason: CloseReason,
-        is_remote: bool,
-    ) {
-        let name = &closed.peer().name;
+    /// Stops sending new circuits to link `id`, which has closed or is silent.
+    pub(super) fn replace_neighbor_link(&mut self, now: Instant, id: LinkId, departure: Departure) {
+        let Departure { name, reason, overdue_at, is_silent, loss } = departure;
         // The cause of a silence may have cut idle links too, which their own heartbeats show seconds later.
-        let was_silent = closed.is_welcomed()
-            && closed.is_overdue(now)
-            && matches!(reason, CloseReason::Silent | CloseReason::ConnectionLost);
-        if was_silent {
+        if overdue_at.is_some() {
             self.infrastructure_links.iter().for_each(|&id| self.links.check_liveness(now, id));
-        } else if reason == CloseReason::Silent && closed.is_welcomed() {
+        } else if reason == CloseReason::Silent && loss.is_some() {
             // Pings passed, so a bulk connection has stalled. Idle ones that failed with it would each stall a new circuit.
             self.infrastructure_links.iter().for_each(|&id| self.links.check_bulk_connections(now, id));
         }
-        let Some(neighbor) = self.neighbors.get_mut(name).filter(|neighbor| neighbor.link == Some(id)) else { return };
+        let Some(neighbor) = self.neighbors.get_mut(&name).filter(|it| it.link == Some(id)) else { return };
         neighbor.released_at = now;
         let is_alternative = |link: &Link<_>| {
-            link.peer().name == *name
+            link.peer().name == name
                 && link.is_welcomed()
-                && !link.is_overdue(now)
-                && (!was_silent || link.last_received_at() > closed.overdue_at())
+                && link.get_health(now) == LinkHealth::Responsive
+                && overdue_at.is_none_or(|time| link.last_received_at() > time)
         };
-        neighbor.link =
-            self.infrastructure_links.iter().copied().find(|&id| self.links.get(id).is_some_and(is_alternative));
+        let mut others = self.infrastructure_links.iter().copied().filter(|&other| other != id);
+        neighbor.link = others.find(|&other| self.links.get(other).is_some_and(is_alternative));
         if neighbor.link.is_some() {
             // Nothing is dialed while there is a link, so no later event would clear this.
             (neighbor.is_down, neighbor.silent_since, neighbor.loss) = (false, None, None);
         } else if !matches!(reason, CloseReason::Idle | CloseReason::Restarting) {
-            let waited = if closed.is_connected() { closed.get_ping_age(now) } else { now - closed.created_at() };
-            let is_silent = reason == CloseReason::Silent || waited >= MIN_SILENT_PING_AGE;
             if !std::mem::replace(&mut neighbor.is_down, true) {
                 neighbor.silent_since = is_silent.then_some(now);
             }
-            if closed.is_welcomed() {
-                let failed_at = now - closed.create_teardown(now, Reason::RelayLinkLost, reason).silence();
-                let is_closed =
-                    is_remote && !is_silent && matches!(reason, CloseReason::ConnectionLost | CloseReason::Shutdown);
-                neighbor.loss = Some(LinkLoss { failed_at, is_closed });
-            }
-            if was_silent {
-                self.connect_to_relay(now, name);
+            neighbor.loss = loss.or(neighbor.loss);
+            if overdue_at.is_some() {
+                self.connect_to_relay(now, &name);
             } else {
                 neighbor.backoff.record_failure(now, Duration::from_millis(100), MAX_REDIAL_DELAY, &mut self.rng);
             }

@@ -75,6 +75,12 @@ pub enum Notice {
     Overloaded {
         hop_index: u8,
     },
+    /// From the client. If it reaches the last relay, every hop before that one understands `ConnectorSilent`.
+    KeepWhileSilent,
+    /// From the last relay: its link to the connector has been silent for `silence_ms`.
+    ConnectorSilent {
+        silence_ms: u16,
+    },
 }
 
 /// Link control. Frames need no credit and are sent ahead of cells. Credit is counted in cells.

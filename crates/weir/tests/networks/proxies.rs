@@ -130,6 +130,25 @@ fn check_operation(settings: &str, expected_mode: &str, expected_log_entry: &str
     open_echo_stream(&client);
 }
 
+/// A silent link would otherwise keep its connections for 60 s.
+#[test]
+fn silent_links_give_up_their_connections_at_a_proxy_with_a_limit() {
+    require_lab!();
+    let deployment = start_deployment(6);
+    let limit = "acl relays dstdom_regex -n ^relay-\nacl many maxconn 2\nhttp_access deny relays many";
+    let squid = Squid::start(&deployment, &format!("{TUNNEL_SETTINGS}\n{limit}"));
+    let client = squid.start_client(&deployment);
+    let mut stream = open_echo_stream(&client);
+    let list_entries = || client.read_json(&["status"])["relays"].as_array().cloned().unwrap();
+    wait_until("the client has two links", || list_entries().len() == 2);
+    for entry in list_entries() {
+        deployment.get_relay(entry["name"].as_str().unwrap()).pause();
+    }
+    stream.set_read_timeout(Some(Duration::from_secs(45))).unwrap();
+    assert_echo(&mut stream, b"after the failure of both entries");
+    squid.wait_for_log_entry("TCP_DENIED/403");
+}
+
 #[test]
 fn everything_works_through_an_authenticating_proxy() {
     require_lab!();

@@ -77,7 +77,7 @@ impl Client {
                 is_slow: state.history.stall.is_running(now) || subflow.rtt() > max_rtt,
                 is_queued: subflow.is_queued(),
                 is_link_failing: self.network.is_link_failing(now, state.link),
-                is_link_silent: self.network.is_link_silent(state.link),
+                is_link_silent: self.is_subflow_silent(subflow),
             }
         };
         self.engine.sessions[key].subflows.iter().map(describe_subflow).collect()
@@ -256,7 +256,7 @@ impl Client {
     /// The session is leaving `circuit` because it was late.
     fn avoid_subflow(&mut self, now: Instant, key: SessionKey, circuit: CircuitKey, reason: MoveReason) {
         // Every session would replace its alternatives through the other two relays.
-        let is_explained = self.network.is_link_silent(self.circuits[circuit].link);
+        let is_explained = self.engine.sessions[key].find_subflow(circuit).is_some_and(|it| self.is_subflow_silent(it));
         let relays = self.get_path(circuit).filter(|_| !is_explained).map(|path| path.relays.clone());
         relays.into_iter().flatten().for_each(|relay| self.network.record_symptom(now, &relay, Symptom::Slow));
         self.circuits[circuit].history.avoidance.set(now + LONG_LIFETIME);

@@ -410,7 +410,7 @@ impl Network {
         self.health.record_link_failure(name, now + retry_delay.min(MAX_RETRY_DELAY).mul_f64(jitter));
     }
 
-    /// Frees a descriptor for the next dial. Something else may take it, so a link that may soon work again stays.
+    /// Frees connections for the next dial. Something else may take them, so a link that may soon work again stays.
     pub(in crate::client) fn close_useless_link(&mut self, now: Instant) {
         let is_useless = |entry: &&Entry| {
             self.links.get(entry.link).is_some_and(|it| it.is_silent() && now - it.last_received_at() > RESUME_TIMEOUT)

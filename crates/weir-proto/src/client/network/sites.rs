@@ -11,7 +11,8 @@ use super::Network;
 use crate::{
     Instant,
     client::{builder::STATUS_MAX_AGE, health::Symptom},
-    gossip::is_relay_isolated,
+    gossip::{get_uptime, is_relay_isolated},
+    timeouts::CONNECTOR_LINK_TIMEOUT,
     wire::Reason,
 };
 
@@ -106,6 +107,22 @@ impl Network {
             true => entries.map(|entry| self.get_region(entry)).collect::<BTreeSet<_>>().len() > 1,
             false => entries.count() >= ENTRY_QUORUM,
         }
+    }
+
+    /// Returns until when relays keep a silent link to a connector of `site`. A full queue can cause that silence.
+    pub(in crate::client) fn find_silence_end(&self, now: Instant, site: &Name) -> Option<Instant> {
+        let find_last_loss = |connector: &Name| {
+            let losses = self.statuses.iter().filter_map(|status| {
+                let StatusBody::Relay(body) = &status.body else { return None };
+                let loss = body.lost_connectors.get(connector)?;
+                let (_, age) = self.statuses.get_signed(status.name.as_str(), get_uptime(now))?;
+                Some((now - age - Duration::from_millis(loss.age_ms.into()), loss.is_closed))
+            });
+            losses.max()
+        };
+        let losses = self.directory.mesh().get_connectors(site).iter().filter_map(find_last_loss);
+        let ends = losses.filter(|&(_, is_closed)| !is_closed).map(|(lost_at, _)| lost_at + CONNECTOR_LINK_TIMEOUT);
+        ends.max().filter(|&end| end > now)
     }
 
     pub(in crate::client) fn is_site_offline(&self, now: Instant, site: &Name) -> bool {

@@ -90,16 +90,20 @@ impl<T: Copy> LinkTable<T> {
         }
     }
 
-    pub(crate) fn send_notice(&mut self, Attachment { link, slot }: Attachment, notice: Notice) {
-        self.update_link(link, |link| {
-            if let Some(circuit) = get_circuit(&mut link.circuits, slot)
-                && circuit.queued_notices & get_notice_bit(notice) == 0
-            {
-                circuit.queued_notices |= get_notice_bit(notice);
-                link.circuit_control.push_back((slot, CircuitControl::Notice(notice)));
-                link.control.circuit_frames = true;
-            }
-        });
+    /// A silent connector concerns as many clients as a failed relay does, so that notice leaves as a `Destroy` would.
+    pub(crate) fn send_notice(&mut self, Attachment { link: id, slot }: Attachment, notice: Notice) {
+        let Some(link) = self.links.get_mut(id) else { return };
+        let Some(circuit) = get_circuit(&mut link.circuits, slot) else { return };
+        if circuit.queued_notices & get_notice_bit(notice) != 0 {
+            return;
+        }
+        circuit.queued_notices |= get_notice_bit(notice);
+        link.circuit_control.push_back((slot, CircuitControl::Notice(notice)));
+        link.control.circuit_frames = true;
+        match (link.peer.role, notice) {
+            (Role::Client, Notice::ConnectorSilent { .. }) => self.pending_teardowns.push_back(id),
+            _ => _ = self.update_link(id, |_| {}),
+        }
     }
 
     /// Tells the link that the circuit has a cell to send on `lane`.

@@ -6,6 +6,8 @@
 
 use std::time::Duration;
 
+use weir_directory::Role;
+
 use super::{LinkTable, queue_transmit};
 use crate::{
     Instant,
@@ -46,7 +48,7 @@ impl<T: Copy> Link<T> {
 
     /// A client's link has no other circuits' writes to share.
     fn may_defer(&self) -> bool {
-        self.silence_grace.is_zero()
+        self.peer.role != Role::Client
             && self.bulk_limit == BulkLimit::None
             && (self.is_deferring() || !self.has_scheduled_cells())
     }

@@ -131,7 +131,7 @@ impl<T: Copy> LinkTable<T> {
                 earliest_deadline = suppressed_until;
             } else {
                 link.liveness.is_silent = true;
-                let is_queued = link.has_long_queue() || link.liveness.is_receiving(now);
+                let is_queued = !link.get_queue_delay(now).is_zero();
                 self.stalled_link = (link.is_dialer() && !is_queued).then_some(id).or(self.stalled_link);
                 if !link.silence_grace.is_zero() {
                     let limit = link.liveness.get_probe_interval() * if is_queued { 4 } else { 1 };

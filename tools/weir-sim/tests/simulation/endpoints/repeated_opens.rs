@@ -69,6 +69,8 @@ fn a_connector_releases_withdrawn_opens_after_a_long_outage() -> TestResult {
     let plan = StreamPlan::new(get_first_host(&simulation, Role::Client), 0, Source::Bytes(100), Source::Bytes(100));
     let handle = simulation.add_stream(plan);
     simulation.inject_fault(Fault::Cut(connector, Direction::Outbound))?;
+    // The withdrawal would reach a connector that still hears.
+    simulation.schedule_fault(millis(200), Fault::Cut(connector, Direction::Inbound));
     assert_opens_succeed(&mut simulation, &[handle], seconds(120), "at the replica")?;
     assert_eq!(simulation.get_connector(connector).unwrap().count_open_streams(), 1);
     simulation.inject_fault(Fault::Recover(connector))?;
