@@ -8,6 +8,6 @@ Found by a model tester.
 
 **Cause.** A token voided only those with an equal `--device`.
 
-**Fix.** That of [control-5](control-5.md). A token with `--device tablet` still leaves the earlier one for the default device valid, so that a joiner can get both.
+**Fix.** That of [control-5](control-5.md). With `--re-enroll`, a token for one device also voids an earlier one for all. Without it, it does not, so that a joiner can get both.
 
 **Test.** `devices::token_voids_the_earlier_ones_for_the_devices_that_it_replaces`, in weir-controller.

@@ -311,10 +311,12 @@ impl Invitation {
     }
 
     /// Returns whether this token voids `other`, which is unused: an earlier one for a device that this one replaces.
+    /// A token for all devices is for that device too, but outlasts one that only adds a device.
     pub fn is_successor_of(&self, other: &Self) -> bool {
         other.used_generation.is_none()
             && other.serial_number < self.serial_number
-            && self.device.as_ref().is_none_or(|device| *device == other.get_device_name())
+            && (self.device.as_ref().is_none_or(|device| *device == other.get_device_name())
+                || (self.is_replacement && other.device.is_none()))
     }
 }
 

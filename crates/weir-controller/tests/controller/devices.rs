@@ -153,6 +153,7 @@ async fn token_voids_the_earlier_ones_for_the_devices_that_it_replaces() {
         (" --device default", "", true),
         ("", " --device default", true),
         ("", " --device tablet", false),
+        ("", " --device tablet --re-enroll", true),
         (" --device phone", " --device tablet", false),
     ]
     .into_iter()

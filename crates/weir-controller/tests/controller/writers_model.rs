@@ -97,9 +97,8 @@ impl Model {
 
     fn record_token(&mut self, issued: &Value, device: Option<&'static str>, groups: Option<Value>, is_valid: bool) {
         let [name, text] = ["name", "token"].map(|key| issued[key].as_str().unwrap().to_owned());
-        self.tokens
-            .iter_mut()
-            .for_each(|it| it.is_valid &= it.name != name || (device.is_some() && it.device != device));
+        // Each invitation has `--re-enroll`, and only one device has a name.
+        self.tokens.iter_mut().for_each(|it| it.is_valid &= it.name != name);
         self.revoked_names.remove(&name);
         self.tokens.push(Token { text, name, device, groups, is_valid });
     }
