@@ -8,8 +8,6 @@ Found by a model tester.
 
 **Cause.** A subject needed an issuer, so the deleted user's `externalId` was not kept.
 
-**Fix.** It is kept with an empty issuer.
+**Fix.** It is kept with an empty issuer. For an earlier release's deletions it is read from the log ([control2-4](control2-4.md)).
 
 **Test.** `ownership::deleted_users_name_returns_only_to_its_external_id`, in weir-controller.
-
-**Cost.** The `externalId` of a user whom an earlier release deleted without single sign-on is not known, so that person gets a name with a suffix on returning.

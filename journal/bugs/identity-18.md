@@ -10,6 +10,6 @@ Found by a model tester.
 
 **Fix.** The login records whether UserInfo has the groups, and whether the ID token has the user's name. An absent claim is empty only in a source that would have had it.
 
-**Test.** `login::absent_claim_removes_groups_only_in_a_source_that_had_them` and `oidc::sessions::tests::session_of_an_earlier_release_is_decoded`, in weir-controller.
+**Test.** `login::absent_claim_removes_groups_only_in_a_source_that_had_them` and `oidc::sessions::tests::session_passes_through_a_replica_of_the_previous_release`, in weir-controller.
 
-**Cost.** A login asks UserInfo once more. The sealed session has two more bytes, which a replica of the previous release cannot read, so such a device renews only at an upgraded replica. With such a provider, groups change only at a login.
+**Cost.** A login asks UserInfo once more. With such a provider, groups change only at a login.

@@ -275,14 +275,14 @@ impl Account {
     /// Converts an account of an earlier release, which stored the groups of `invite` only in the token. Without a
     /// device, those of the newest token were the account's. A token's groups that a later command has replaced end.
     pub fn adopt_token_groups(&mut self) {
-        let Some(index) = self.invitations.iter().rposition(|it| it.groups.is_some()) else { return };
-        let Invitation { groups, serial_number, .. } = self.invitations[index].clone();
-        self.invitations.iter_mut().for_each(|invitation| invitation.groups = None);
         if self.devices.is_empty() {
-            (self.groups, self.groups_version) = (groups.unwrap_or_default(), serial_number);
-        } else if serial_number >= self.groups_version {
-            self.invitations[index].groups = groups;
+            let setting = self.invitations.iter().rev().find_map(|it| Some((it.groups.clone()?, it.serial_number)));
+            setting.into_iter().for_each(|(groups, version)| self.set_groups(groups, version));
         }
+        // The use of a token raised `groups_version` to its device's generation, and its command was earlier.
+        let used = self.invitations.iter().find(|it| it.used_generation == Some(self.groups_version));
+        let command_version = used.map_or(self.groups_version, |it| it.serial_number);
+        self.invitations.iter_mut().filter(|it| it.serial_number < command_version).for_each(|it| it.groups = None);
     }
 
     /// It also replaces the groups of the unused tokens.

@@ -174,9 +174,14 @@ impl Transaction<'_> {
         let mut account = account.clone();
         // A merge or an earlier release can leave such tokens.
         account.invitations.retain(|it| !invitation.is_successor_of(it));
-        let Invitation { device, groups, is_replacement, secret_hash, .. } = invitation;
+        let Invitation { device, groups, is_replacement, secret_hash, serial_number, .. } = invitation;
         if let Some(groups) = groups {
-            account.set_groups(groups, self.entry.version);
+            (account.groups, account.groups_version) = (groups, self.entry.version);
+            account
+                .invitations
+                .iter_mut()
+                .filter(|it| it.serial_number <= serial_number)
+                .for_each(|it| it.groups = None);
             self.set_memberships(name, account, None)?;
         } else {
             self.accounts.insert(name.clone(), Arc::new(account));

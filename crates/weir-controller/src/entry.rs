@@ -227,23 +227,26 @@ mod tests {
             LogEntry::decode(&encode(&(1u64, vec![record]))).unwrap().accounts.remove(0).1.unwrap()
         };
         let name: Name = "ada".parse().unwrap();
-        for (device_count, groups_version, expected_group, is_deferred) in
-            [(0, 1, 4, false), (1, 1, 1, true), (1, 5, 1, false)]
-        {
+        // The token 2 was used at version 6.
+        let used_token = Invitation { groups: None, used_generation: Some(6), ..create_token(2) };
+        for (device_count, groups_version, expected_group, has_groups) in [
+            (0, 1, 5, [false; 2]),
+            (1, 1, 1, [true; 2]),
+            (1, 4, 1, [false, true]),
+            (1, 6, 1, [true; 2]),
+            (1, 7, 1, [false; 2]),
+        ] {
             let account = Account {
                 groups: vec![GroupId(1)],
                 groups_version,
                 devices: vec![Device::create_unrecorded(1, None); device_count],
-                invitations: vec![create_token(3), create_token(4)],
+                invitations: vec![used_token.clone(), create_token(3), create_token(5)],
                 ..Account::new(Kind::Technician)
             };
             // The issuers, the login flags and the provider's link.
             let converted = decode_account(encode(&(&name, Some(&account), [0u8; 3])));
             assert_eq!(converted.groups, [GroupId(expected_group)]);
-            assert_eq!(
-                Vec::from_iter(converted.invitations.iter().map(|it| it.groups.is_some())),
-                [false, is_deferred]
-            );
+            assert_eq!(Vec::from_iter(converted.invitations[1..].iter().map(|it| it.groups.is_some())), has_groups);
             let account = Arc::new(account);
             assert_eq!(decode_account(encode(&AccountRecord(name.clone(), Some(account.clone())))), account);
         }

@@ -52,6 +52,10 @@ pub(crate) struct Resources {
     memberships: OrdSet<(u64, u64)>,
     /// The version of the entry that last stored a resource, if it did so without changing it.
     write_versions: OrdMap<u64, u64>,
+    /// The account of each `userName` that a user no longer has, unless it is that account's name.
+    pub former_user_names: OrdMap<Name, Name>,
+    /// The `externalId` of each account's last deleted user.
+    pub deleted_external_ids: OrdMap<Name, Box<str>>,
     pub active_user_count: usize,
 }
 
@@ -129,10 +133,26 @@ impl Resources {
         if let Some(previous) = previous {
             list_entries(&previous).for_each(|entry| _ = self.index.remove(&entry));
             self.active_user_count -= usize::from(previous.is_active);
+            if *kind == ResourceKind::User {
+                self.record_former_identifiers(&previous, resource.as_deref());
+            }
         }
         if let Some(resource) = resource {
             self.index.extend(list_entries(resource));
             self.active_user_count += usize::from(resource.is_active);
+        }
+    }
+
+    fn record_former_identifiers(&mut self, previous: &Resource, user: Option<&Resource>) {
+        let (Some(name), attributes) = (&previous.name, previous.parse_attributes()) else { return };
+        let user_name = attributes["userName"].as_str().and_then(|text| text.trim().parse::<Name>().ok());
+        let is_former =
+            |it: &Name| it != name && user.is_none_or(|it| it.parse_attributes()["userName"] != attributes["userName"]);
+        self.former_user_names.extend(user_name.filter(is_former).map(|user_name| (user_name, name.clone())));
+        if user.is_none() {
+            self.deleted_external_ids.remove(name);
+            self.deleted_external_ids
+                .extend(attributes["externalId"].as_str().map(|id| (name.clone(), Box::<str>::from(id))));
         }
     }
 

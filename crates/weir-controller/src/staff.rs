@@ -152,11 +152,14 @@ impl Transaction<'_> {
         let mut returning_count = 0;
         for (invitee @ Invitee { name, .. }, _, groups) in staff {
             // Two sources would undo each other's changes.
-            if self.resolve_managed_name(name).is_some() {
+            // The list may lag the provider's renaming or removal of a user.
+            let former = self.base.scim.former_user_names.get(name).filter(|_| self.get_account(name).is_none());
+            let former = former.and_then(|name| self.get_account(name));
+            if self.resolve_managed_name(name).is_some() || former.is_some_and(|it| it.get_scim_id().is_some()) {
                 continue;
             }
             let (account, is_revoked) = (self.get_account(name).filter(|it| !it.is_revoked), self.is_revoked(name));
-            if is_revoked && !allow_reinstatement {
+            if (is_revoked || former.is_some_and(|it| it.is_revoked)) && !allow_reinstatement {
                 plan.reply.revoked.push(name.clone());
                 continue;
             }

@@ -37,7 +37,7 @@ use crate::{
 
 const LOCK_COUNT: usize = 256;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct ProviderSession {
     /// How often the provider has replaced the token.
     rotation_count: u64,
@@ -45,13 +45,28 @@ pub(crate) struct ProviderSession {
     subject: Subject,
     /// The claim `sub`, which differs from the subject under another `subject_claim`.
     user_id: String,
+    /// Encoded in the high bits of `rotation_count`. A replica of the previous release refuses another field, and keeps
+    /// those bits.
+    #[serde(skip)]
     claim_sources: ClaimSources,
 }
 
 impl ProviderSession {
-    /// A session of an earlier release lacks `claim_sources`, whose default is encoded as zeros.
+    const CLAIM_SOURCES_SHIFT: u32 = 56;
+
+    fn encode(&self) -> Vec<u8> {
+        let bits = u64::from(self.claim_sources.to_bits()) << Self::CLAIM_SOURCES_SHIFT;
+        encode(&Self { rotation_count: self.rotation_count | bits, ..self.clone() })
+    }
+
     fn decode(bytes: &[u8]) -> Option<Self> {
-        decode_prefix(&[bytes, &encode(&ClaimSources::default())].concat())
+        let session: Self = decode_prefix(bytes)?;
+        let claim_sources = ClaimSources::from_bits((session.rotation_count >> Self::CLAIM_SOURCES_SHIFT) as u8);
+        Some(Self {
+            rotation_count: session.rotation_count % (1 << Self::CLAIM_SOURCES_SHIFT),
+            claim_sources,
+            ..session
+        })
     }
 }
 
@@ -164,7 +179,7 @@ impl Logins {
     }
 
     pub fn seal_session(&self, credential: &Credential, session: &ProviderSession) -> Vec<u8> {
-        self.controller.key_file.seal_session(&encode(&(&credential.name, credential.generation)), encode(session))
+        self.controller.key_file.seal_session(&encode(&(&credential.name, credential.generation)), session.encode())
     }
 
     async fn refresh_session(
@@ -330,8 +345,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn session_of_an_earlier_release_is_decoded() {
+    fn session_passes_through_a_replica_of_the_previous_release() {
         let session = ProviderSession::decode(&encode(&(3u64, "token", ("1", "https://issuer.test"), "user"))).unwrap();
         assert_eq!((session.rotation_count, &*session.refresh_token, &*session.user_id), (3, "token", "user"));
+        for bits in 0..4 {
+            let bytes = ProviderSession { claim_sources: ClaimSources::from_bits(bits), ..session.clone() }.encode();
+            let (count, texts): (u64, [String; 4]) = weir_directory::decode(&bytes).unwrap();
+            let rotated = ProviderSession::decode(&encode(&(count + 1, texts))).unwrap();
+            assert_eq!((rotated.rotation_count, rotated.claim_sources.to_bits()), (4, bits));
+        }
     }
 }

@@ -253,8 +253,11 @@ impl Transaction<'_> {
         let user_name = attributes["userName"].as_str().unwrap_or_default().trim();
         let exact_name = user_name.parse::<Name>().ok();
         // The name of a deleted user does not pass to another subject.
-        let is_available = |(_, it): &(Name, Account)| {
-            !it.is_revoked || (it.get_subject().is_none() && (subject.is_none() || !it.is_deactivated()))
+        let is_available = |(name, it): &(Name, Account)| {
+            // An earlier release stored no subject without single sign-on.
+            let deleted_id = self.base.scim.deleted_external_ids.get(name);
+            !it.is_revoked
+                || (it.get_subject().is_none() && deleted_id.is_none_or(|id| attributes["externalId"] == **id))
         };
         match exact_name.as_ref().and_then(find_unmanaged).filter(is_available) {
             Some((name, account)) if account.get_subject().is_some() => Err(Failure::create_conflict(format!(

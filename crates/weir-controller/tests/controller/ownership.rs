@@ -132,3 +132,32 @@ async fn revoked_technician_keeps_the_subject_until_an_admin_frees_it() {
     assert_eq!(provider.sign_in(network, "1", "second").await.unwrap().identity.name().as_str(), "jones");
     assert_eq!(network.get_state("smith").await, "revoked");
 }
+
+#[tokio::test]
+async fn list_with_a_former_user_name_invites_nobody() {
+    let scim = Scim::start(None).await;
+    let (network, user) = (&scim.api.network, create_user(&scim, "ada", "1").await);
+    for user_name in ["smith", "jones"] {
+        set_attribute(&scim, &user, "userName", user_name).await;
+    }
+    let rows = "smith,field\njones,field";
+    assert_eq!(sync_rows(network, rows, "--yes").await.unwrap()["changes"], json!([]));
+    scim.send_request(&format!("DELETE {user}"), Value::Null).await;
+    let reply = sync_rows(network, rows, "--yes").await.unwrap();
+    assert_eq!((&reply["changes"], &reply["revoked"]), (&json!([]), &json!(["smith", "jones"])));
+    assert_eq!(sync_rows(network, "jones,field", "--yes --reinstate").await.unwrap()["tokens"][0]["name"], "jones");
+}
+
+#[tokio::test]
+async fn deleted_user_without_a_stored_subject_returns_only_with_its_external_id() {
+    let scim = Scim::start(None).await;
+    let network = &scim.api.network;
+    for (name, external_id, expected_state) in [("ada", "ada", "not-invited"), ("bo", "other", "revoked")] {
+        let user = create_user(&scim, name, name).await;
+        scim.send_request(&format!("DELETE {user}"), Value::Null).await;
+        // The account is then as an earlier release left it.
+        network.run_admin(&format!("link {name} --none")).await.unwrap();
+        create_user(&scim, name, external_id).await;
+        assert_eq!(network.get_state(name).await, expected_state);
+    }
+}
