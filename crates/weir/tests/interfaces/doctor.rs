@@ -189,7 +189,7 @@ fn support_bundle_has_the_events_and_no_secret() {
 #[test]
 fn failure_of_one_host_is_not_blamed_on_its_service() {
     let fixture = Fixture::start(&[]);
-    let (connector, port) = (fixture.network.get_node("connector-0"), fixture.app.address().port());
+    let connector = fixture.network.get_node("connector-0");
     let settings = fs::read_to_string(&connector.config).unwrap();
     fs::write(
         &connector.config,
@@ -201,18 +201,20 @@ fn failure_of_one_host_is_not_blamed_on_its_service() {
     let path = fixture.network.admin_config.with_file_name("topology.toml");
     let mut topology = fs::read_to_string(&path).unwrap();
     let site = fixture.network.run_admin(&["services", "--json"]).parse::<Value>().unwrap()[0]["site"].take();
-    for (name, host) in [("plant", "127.0.0.0/30"), ("wiki", "127.0.0.9")] {
+    for (name, host) in [("plant", "*.plant.invalid"), ("wiki", "192.0.2.9")] {
         topology += &format!(
-            "[[service]]\nname = '{name}'\nsite = {site}\nhosts = ['{host}']\nport = 1\nports = ['{port}']\n\
+            "[[service]]\nname = '{name}'\nsite = {site}\nhosts = ['{host}']\nport = 1\n\
              [[policy]]\ngroups = ['technicians']\nservices = ['{name}']\n"
         );
     }
     fs::write(&path, topology).unwrap();
     fixture.network.run_admin(&["apply", path.to_str().unwrap(), "--yes"]);
     let create_doctor = |target: &str| fixture.client.create_command(&["doctor", target]);
-    let target = format!("127.0.0.1:{port}");
-    wait_until("the host works", || create_doctor(&target).output().unwrap().status.success());
-    assert_diagnosis(create_doctor("127.0.0.1:1"), "service_down", "The host 127.0.0.1:1 of plant");
+    let host = "typo.plant.invalid:1";
+    wait_until("both ends know the service", || {
+        String::from_utf8(create_doctor(host).output().unwrap().stdout).unwrap().contains("of plant has no address")
+    });
+    assert_diagnosis(create_doctor(host), "service_down", &format!("The host {host} of plant"));
     assert_diagnosis(create_doctor("plant"), "service_not_configured", "weir doctor HOST:PORT");
 
     wait_until("the log says why wiki is down", || {
