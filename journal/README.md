@@ -5,6 +5,8 @@ Each entry is one design decision: the problem, every option with its numbers, a
 ## Sessions and failure
 
 - [Leases](leases.md)
+- [The report's deadline](report-deadline.md)
+- [A silent connector keeps its links](silent-connectors.md)
 - [Evidence for an inferred reset](reset-evidence.md)
 - [One health table, an order of dials, and a budget](health-table.md)
 - [Handing a connector's streams to a new process](handover.md)
