@@ -80,16 +80,23 @@ pub struct ProxiedNames {
     directory: Arc<Directory>,
     groups: Vec<GroupId>,
     is_device: bool,
+    /// The device leaves these to the access network, even if a service covers them.
+    uncaptured_hosts: Arc<std::collections::BTreeSet<String>>,
 }
 
 impl ProxiedNames {
     pub fn new(client: &Client) -> Self {
-        Self { directory: client.get_directory(), groups: client.get_groups(), is_device: false }
+        Self {
+            directory: client.get_directory(),
+            groups: client.get_groups(),
+            is_device: false,
+            uncaptured_hosts: Arc::default(),
+        }
     }
 
     #[cfg(target_os = "linux")]
-    pub fn for_device(client: &Client) -> Self {
-        Self { is_device: true, ..Self::new(client) }
+    pub fn for_device(client: &Client, uncaptured_hosts: Arc<std::collections::BTreeSet<String>>) -> Self {
+        Self { is_device: true, uncaptured_hosts, ..Self::new(client) }
     }
 
     /// Returns the service that the browser loads `host` and `port` from.
@@ -102,7 +109,8 @@ impl ProxiedNames {
         let listed = self.directory.find_host(&destination).ok()?.cloned();
         // The access network may answer a bare name, and may have an address that a service's subnet has too.
         if self.is_device {
-            return listed.filter(|_| destination.get_address().is_none() && host.contains('.'));
+            let is_captured = host.contains('.') && !self.uncaptured_hosts.contains(destination.host());
+            return listed.filter(|_| destination.get_address().is_none() && is_captured);
         }
         if let Some(address) = destination.get_address() {
             return listed
@@ -290,7 +298,12 @@ mod tests {
     }
 
     fn check_headers(headers: &str, allowed_hosts: &[&str]) -> Result<(), BrowserError> {
-        let names = ProxiedNames { directory: create_directory().into(), groups: Vec::new(), is_device: false };
+        let names = ProxiedNames {
+            directory: create_directory().into(),
+            groups: Vec::new(),
+            is_device: false,
+            uncaptured_hosts: Arc::default(),
+        };
         scan_request(headers, allowed_hosts, Some(&names))
     }
 
@@ -332,7 +345,12 @@ mod tests {
 
     #[test]
     fn device_trusts_only_the_names_that_it_captures() {
-        let names = ProxiedNames { directory: create_directory().into(), groups: Vec::new(), is_device: true };
+        let names = ProxiedNames {
+            directory: create_directory().into(),
+            groups: Vec::new(),
+            is_device: true,
+            uncaptured_hosts: Arc::default(),
+        };
         for (headers, expected) in [
             ("Host: git.paris.weir\r\nOrigin: http://wiki.weir", true),
             ("Host: git.corp.example\r\nOrigin: https://wiki.corp.example", true),

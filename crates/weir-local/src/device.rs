@@ -1,6 +1,6 @@
 //! What the TUN device shares with the other interfaces: the checks of the local user and of web pages.
 
-use std::{net::SocketAddr, sync::Arc};
+use std::{collections::BTreeSet, net::SocketAddr, sync::Arc};
 
 use tokio::net::TcpStream;
 use weir_directory::{Destination, Name};
@@ -52,11 +52,16 @@ impl DeviceGateway {
         destination: Destination,
         socket: TcpStream,
         application_address: SocketAddr,
+        uncaptured_hosts: Arc<BTreeSet<String>>,
     ) -> Result<Attached, AttachError> {
         let target = Target::new(service, destination, b"");
         let tunnel = Tunnel { target, socket, initial_data: Vec::new(), success_reply: Vec::new() };
         self.gateway
-            .attach_with_names(tunnel, Some(ProxiedNames::for_device(self.client())), Some(application_address))
+            .attach_with_names(
+                tunnel,
+                Some(ProxiedNames::for_device(self.client(), uncaptured_hosts)),
+                Some(application_address),
+            )
             .await
     }
 }

@@ -19,7 +19,7 @@ mod tls;
 mod websocket;
 
 pub use dialer::{
-    Address, Answer, ConfigError, DialError, Dialer, DialerConfig, FIRST_LOGIN_RETRY_DELAY, Interception,
+    Address, Answer, ConfigError, DeviceBypass, DialError, Dialer, DialerConfig, FIRST_LOGIN_RETRY_DELAY, Interception,
     LOGIN_RETRY_INTERVAL, Mode, ModeSetting, PROXY_LOGIN_FILE, PROXY_VARIABLES, PathCheck, ProxyException, Resolver,
     Route,
     pac::{enable_pac_processes, serve_pac_process},

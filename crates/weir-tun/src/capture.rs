@@ -1,37 +1,28 @@
 //! Which names and subnets of a directory the device captures.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::collections::BTreeSet;
 
-use tokio::{net::lookup_host, time::timeout};
 use weir_directory::{DOMAIN_SUFFIX, Directory, GroupId, HostPattern, normalize_host};
 use weir_endpoint::Client;
 
-use crate::{Pool, names::CapturedNames, protocol::Capture};
+use crate::{Pool, dns::router::Router, names::CapturedNames, protocol::Capture};
 
-/// Returns the hosts that the client itself dials: the relays, the controllers and the proxies.
-pub fn list_infrastructure_hosts(client: &Client, enrolled_controllers: &[String]) -> BTreeSet<String> {
+/// Returns the relays, the controllers and the configured proxy. The access network chooses what a PAC file names, so
+/// those hosts are not among them.
+pub fn list_infrastructure_hosts(
+    client: &Client,
+    enrolled_controllers: &[String],
+    router: &Router,
+) -> BTreeSet<String> {
     let directory = client.get_directory();
     let relays = directory.contents().relays.iter().flat_map(|(_, relay)| &relay.addresses);
     let addresses = relays.chain(&directory.head().controllers).chain(enrolled_controllers);
-    addresses
-        .filter_map(|address| Some(normalize_host(address.rsplit_once(':')?.0)))
-        .chain(list_proxy_hosts(client))
-        .collect()
-}
-
-/// A PAC file can name another one at any dial.
-pub fn list_proxy_hosts(client: &Client) -> impl Iterator<Item = String> {
-    client.dialer().list_proxy_hosts().into_iter().map(|address| normalize_host(&address.host.to_string()))
-}
-
-/// Adds the addresses of `hosts`. Earlier ones stay, because a link may still use them. Returns whether every lookup has
-/// ended within `lookup_timeout`.
-pub async fn exclude_hosts(capture: &mut Capture, hosts: BTreeSet<String>, lookup_timeout: Duration) -> bool {
-    let resolve = |host: String| timeout(lookup_timeout, lookup_host((host, 0)));
-    let results = futures_util::future::join_all(hosts.into_iter().map(resolve)).await;
-    let is_complete = results.iter().all(Result::is_ok);
-    capture.excluded_addresses.extend(results.into_iter().flatten().flatten().flatten().map(|address| address.ip()));
-    is_complete
+    let proxy = client.dialer().get_proxy().map(|(address, _)| normalize_host(&address.host.to_string()));
+    // The resolver adds a search domain to a name such as `proxy`.
+    let proxy_names =
+        proxy.iter().filter(|host| !host.contains(['.', ':'])).flat_map(|it| router.list_search_names(it));
+    let hosts = addresses.filter_map(|address| Some(normalize_host(address.rsplit_once(':')?.0)));
+    hosts.chain(proxy_names).chain(proxy.clone()).collect()
 }
 
 /// A subnet must not take a local host from a user who may not use its service.

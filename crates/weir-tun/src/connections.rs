@@ -39,9 +39,10 @@ async fn open_stream(session: &DeviceContext, attempt: Attempt) -> io::Result<we
     };
     timeout(MIRROR_TIMEOUT, socket.writable()).await??;
     socket.take_error()?.map_or(Ok(()), Err)?;
+    let uncaptured_hosts = session.bypass.infrastructure_hosts.lock().clone();
     session
         .gateway
-        .attach_socket(service, destination, socket, attempt.key.local)
+        .attach_socket(service, destination, socket, attempt.key.local, uncaptured_hosts)
         .await
         .map_err(|error| io::Error::other(error.reason))
 }

@@ -32,13 +32,6 @@ impl CapturedNames {
         list_ancestors(name).any(|ancestor| self.parent_domains.contains(ancestor))
     }
 
-    /// Whether `name` is a listed name to which a resolver has added one of `search_domains`.
-    pub fn has_search_suffix(&self, name: &str, search_domains: &[String]) -> bool {
-        search_domains
-            .iter()
-            .any(|it| name.strip_suffix(it).and_then(|it| it.strip_suffix('.')).is_some_and(|it| self.is_listed(it)))
-    }
-
     /// Whether `domain` is among those of [`Self::select_domains`] only as a parent, and no listed name needs it.
     pub fn is_optional_parent(&self, domain: &str, domains: &BTreeSet<String>) -> bool {
         self.parent_domains.contains(domain) && !self.is_contested(domain, domains)

@@ -66,6 +66,17 @@ pub struct NetworkState {
     pub error: Option<String>,
 }
 
+impl NetworkState {
+    /// Returns the name servers and the gateways, which tell one access network from another.
+    pub fn get_location(&self) -> BTreeSet<IpAddr> {
+        self.resolvers
+            .iter()
+            .map(SocketAddr::ip)
+            .chain(self.routes.iter().filter_map(|&(_, gateway)| gateway))
+            .collect()
+    }
+}
+
 fn get_socket_address() -> net::SocketAddr {
     net::SocketAddr::from_abstract_name(SOCKET_NAME).expect("SOCKET_NAME is short")
 }

@@ -1,7 +1,7 @@
 //! The client's side: gets the device from the helper, and serves it until either ends.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     convert::Infallible,
     io,
     net::{IpAddr, SocketAddr},
@@ -29,7 +29,8 @@ use weir_transport::socket_table::SocketTable;
 use crate::{
     Pool,
     address_book::AddressBook,
-    capture::{exclude_hosts, list_infrastructure_hosts, select_patterns},
+    bypass::Bypass,
+    capture::{list_infrastructure_hosts, select_patterns},
     connections::serve_attempt,
     device::{Device, DeviceSplicer},
     dns::{
@@ -109,8 +110,7 @@ pub(crate) struct DeviceContext {
     pub splicer: Mutex<DeviceSplicer>,
     pub address_book: Arc<AddressBook>,
     pub network: watch::Sender<NetworkState>,
-    /// Their names are never captured.
-    pub infrastructure_hosts: Mutex<BTreeSet<String>>,
+    pub bypass: Arc<Bypass>,
     pub has_dns_over_tcp: bool,
     router: Arc<Router>,
     flows: watch::Sender<FlowCounts>,
@@ -174,9 +174,9 @@ async fn run_session(
         pool: state.pool,
         splicer: Mutex::new(device.create_splicer(state.pool)),
         device,
-        address_book: address_book.insert(book).clone(),
+        address_book: address_book.insert(book.clone()).clone(),
         network: watch::Sender::new(state),
-        infrastructure_hosts: Mutex::default(),
+        bypass: Bypass::new(router.clone(), book).into(),
         has_dns_over_tcp,
         router,
         flows: watch::Sender::default(),
@@ -208,12 +208,14 @@ async fn run_session(
     });
     let controllers = state_directory.load_identity().ok().flatten().map(|it| it.controllers).unwrap_or_default();
     let captures = watch::Sender::default();
+    gateway.client().dialer().set_device_bypass(Some(session.bypass.clone()));
     let result = tokio::select! {
         result = follow_network => result,
         never = session.select_captures(&captures, &controllers) => match never {},
         result = session.send_captures(&mut writer, captures.subscribe()) => result,
         error = session.serve_packets(&mut tasks) => Err(error),
     };
+    gateway.client().dialer().set_device_bypass(None);
     dns_servers.shutdown().await;
     // An attempt that attached after the resets would get none.
     tasks.shutdown().await;
@@ -310,21 +312,23 @@ impl DeviceContext {
         }
     }
 
-    /// Tells the helper what to capture and which flows exist, whenever either changes.
+    /// Tells the helper what to capture, what to exclude and which flows exist, whenever one of them changes.
     async fn send_captures(
         &self,
         writer: &mut (impl AsyncWrite + Unpin),
         mut captures: watch::Receiver<Option<Capture>>,
     ) -> io::Result<()> {
-        let mut flows = self.flows.subscribe();
+        let (mut flows, mut exclusions) = (self.flows.subscribe(), self.bypass.exclusions.subscribe());
         loop {
             let capture = captures.borrow_and_update().clone();
             let keys = flows.borrow_and_update().keys().copied().collect();
+            let excluded_addresses = exclusions.borrow_and_update().values().flatten().copied().collect();
             if let Some(capture) = capture {
-                protocol::send_message(writer, &Capture { flows: keys, ..capture }).await?;
+                protocol::send_message(writer, &Capture { flows: keys, excluded_addresses, ..capture }).await?;
             }
             tokio::select! {
                 _ = captures.changed() => {}
+                _ = exclusions.changed() => {}
                 _ = sleep(FLOW_REPORT_INTERVAL).then(|()| flows.changed()) => {}
             }
         }
@@ -333,13 +337,15 @@ impl DeviceContext {
     /// Keeps `captures` current. `controllers` are those of the enrollment.
     async fn select_captures(&self, captures: &watch::Sender<Option<Capture>>, controllers: &[String]) -> Infallible {
         let (mut client, mut network) = (self.gateway.client().clone(), self.network.subscribe());
-        let (mut capture, mut is_lookup_due) = (Capture::default(), true);
+        let (mut capture, mut is_lookup_due, mut location) = (Capture::default(), true, None);
         loop {
             select_patterns(&mut capture, &client.get_directory(), &client.get_groups(), self.pool);
-            let hosts = list_infrastructure_hosts(&client, controllers);
-            is_lookup_due |= std::mem::replace(&mut *self.infrastructure_hosts.lock(), hosts.clone()) != hosts;
+            let hosts = Arc::new(list_infrastructure_hosts(&client, controllers, &self.router));
+            is_lookup_due |= std::mem::replace(&mut *self.bypass.infrastructure_hosts.lock(), hosts.clone()) != hosts;
             if !capture.subnets.is_empty() && is_lookup_due {
-                is_lookup_due = !exclude_hosts(&mut capture, hosts, LOOKUP_TIMEOUT).await;
+                let current = network.borrow_and_update().get_location();
+                let has_moved = location.replace(current.clone()).is_some_and(|previous| previous != current);
+                is_lookup_due = !self.bypass.exclude_hosts(&hosts, has_moved, LOOKUP_TIMEOUT).await;
             }
             if captures.borrow().as_ref() != Some(&capture) {
                 self.router.names.write().clone_from(&capture.names);

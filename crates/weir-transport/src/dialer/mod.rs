@@ -1,5 +1,6 @@
 //! The one dialer: direct, through an HTTP proxy, or in a WebSocket, whichever works.
 
+mod bypass;
 mod config;
 mod error;
 mod kerberos;
@@ -31,6 +32,7 @@ use tokio::{
 use weir_directory::StateDirectory;
 
 pub use self::{
+    bypass::DeviceBypass,
     config::{ConfigError, DialerConfig, Mode, ModeSetting, PROXY_VARIABLES},
     error::{DialError, Interception},
     login::{FIRST_LOGIN_RETRY_DELAY, LOGIN_RETRY_INTERVAL, PROXY_LOGIN_FILE},
@@ -89,9 +91,9 @@ impl Dialer {
     pub fn new(config: &DialerConfig) -> Result<Self, ConfigError> {
         let url = config.proxy.as_deref().filter(|url| !url.is_empty());
         let proxy = url.map(Proxy::parse).transpose()?;
-        let (resolver, pac_url) =
-            (Resolver::new(Answer::query_system), config.pac_url.as_deref().filter(|it| !it.is_empty()));
-        let pac_file = pac_url.map(|url| PacFile::new(url, resolver.clone())).transpose()?;
+        let ((resolver, script_resolver), pac_url) =
+            (Resolver::for_dialer(), config.pac_url.as_deref().filter(|it| !it.is_empty()));
+        let pac_file = pac_url.map(|url| PacFile::new(url, resolver.clone(), script_resolver)).transpose()?;
         if config.mode == ModeSetting::Proxy && proxy.is_none() && pac_file.is_none() {
             return Err(ConfigError::MissingProxy);
         }
@@ -139,10 +141,9 @@ impl Dialer {
         self.proxy.as_ref().map(|proxy| (&proxy.address, &*self.proxy_exceptions))
     }
 
-    /// Returns the proxies and the servers of PAC files that dials depend on.
-    pub fn list_proxy_hosts(&self) -> Vec<Address> {
-        let hosts = self.pac_file.iter().flat_map(|file| file.list_hosts());
-        hosts.chain(self.proxy.as_ref().map(|proxy| proxy.address.clone())).collect()
+    /// Applies to every clone of this dialer.
+    pub fn set_device_bypass(&self, bypass: Option<Arc<dyn DeviceBypass>>) {
+        self.resolver.bypass.set_bypass(bypass);
     }
 
     fn may_use_proxy(&self, target: &Address) -> bool {
@@ -248,6 +249,8 @@ impl Dialer {
             ),
         })?;
         let winner = Box::pin(Race::new(self, attempts).run(&handshake)).await?;
+        let hop = &winner.route.hop;
+        self.resolver.record_authenticated_address(&hop.proxy.as_ref().unwrap_or(&hop.target).host, hop.endpoint.ip());
         let mut history = self.lock_history();
         history.timing = winner.timing;
         self.record_mode(&mut history, &winner.route);

@@ -14,6 +14,8 @@ use tokio::{
 };
 use url::Host;
 
+use super::bypass::BypassSlot;
+
 /// How long to wait for a lookup when an earlier answer is known.
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(1);
 /// Without an earlier answer, a lookup this old gets a second one, since it may have started on another network.
@@ -90,12 +92,16 @@ pub struct Resolver {
     entries: Mutex<HashMap<String, Entry>>,
     /// For the lookups of names that already have a running one.
     repeat_permits: Arc<Semaphore>,
+    /// Empty unless the answers are dialed.
+    pub(super) bypass: BypassSlot,
 }
 
 #[derive(Default)]
 struct Entry {
     /// With its expiry.
     answer: Option<(Vec<IpAddr>, Instant)>,
+    /// Where a peer of that name has last authenticated itself. A captive portal's answer does not replace it.
+    authenticated_address: Option<IpAddr>,
     /// The lookup in progress, and its start.
     refresh: Option<(watch::Receiver<Option<LookupResult>>, Instant)>,
     /// Counts the calls of [`Resolver::expire_answers`]. The answer of a lookup from before one is not stored.
@@ -109,12 +115,34 @@ impl Resolver {
         Self::with_interim_answers(move |name, _| lookup(name))
     }
 
+    /// Returns a resolver for addresses that are dialed, and one for the lookups of a PAC script. A script finds out by
+    /// them which network the computer is on, so it gets no earlier answer after a failure.
+    pub(super) fn for_dialer() -> (Arc<Self>, Arc<Self>) {
+        let bypass = BypassSlot::default();
+        let [dial_bypass, script_bypass] = [bypass.clone(), bypass.clone()];
+        let no_answer = || Answer { addresses: Vec::new(), ttl: Duration::ZERO };
+        (
+            Self::with_bypass(Box::new(move |name, _| dial_bypass.look_up_name(name)), bypass),
+            Self::new(move |name| Ok(script_bypass.look_up_name(name).unwrap_or_else(|_| no_answer()))),
+        )
+    }
+
     /// An interim answer serves like a previous one: if the lookup fails, or lasts for more than a second.
     pub fn with_interim_answers(
         lookup: impl Fn(&str, SetInterimAnswer<'_>) -> io::Result<Answer> + Send + Sync + 'static,
     ) -> Arc<Self> {
+        Self::with_bypass(Box::new(lookup), BypassSlot::default())
+    }
+
+    fn with_bypass(lookup: Box<Lookup>, bypass: BypassSlot) -> Arc<Self> {
         let repeat_permits = Arc::new(Semaphore::new(MAX_REPEATED_LOOKUPS));
-        Arc::new(Self { lookup: Box::new(lookup), entries: Mutex::default(), repeat_permits })
+        Arc::new(Self { lookup, entries: Mutex::default(), repeat_permits, bypass })
+    }
+
+    pub(super) fn record_authenticated_address(&self, host: &Host, address: IpAddr) {
+        if let Some(entry) = self.lock_entries().get_mut(&host.to_string()) {
+            entry.authenticated_address = Some(address);
+        }
     }
 
     /// Returns at least one socket address, with the families alternating.
@@ -125,6 +153,9 @@ impl Resolver {
         };
         if addresses.is_empty() {
             return Err(io::Error::new(io::ErrorKind::NotFound, format!("{} has no address", address.host)));
+        }
+        if let Some(bypass) = self.bypass.get_bypass() {
+            bypass.exclude_addresses(address.host.to_string(), addresses.clone()).await;
         }
         Ok(addresses.into_iter().map(|ip| (ip, address.port).into()).collect())
     }
@@ -177,10 +208,15 @@ impl Resolver {
             }
         }
         let previous = get_previous();
+        let authenticated = self.lock_entries().get(&name).and_then(|entry| entry.authenticated_address);
+        let omitted = authenticated.filter(|it| previous.as_ref().is_none_or(|addresses| !addresses.contains(it)));
         match receiver.borrow().clone() {
             Some(Ok(addresses)) => Ok(addresses),
-            Some(Err(error)) => previous.ok_or_else(|| io::Error::new(error.kind(), error)),
-            None => previous.ok_or(io::ErrorKind::TimedOut.into()),
+            Some(Err(error)) => {
+                omitted.map(|it| vec![it]).or(previous).ok_or_else(|| io::Error::new(error.kind(), error))
+            }
+            // With a slow name server, the previous answer is also the only way to a peer that has moved.
+            None => previous.map(|it| it.into_iter().chain(omitted).collect()).ok_or(io::ErrorKind::TimedOut.into()),
         }
     }
 

@@ -28,6 +28,46 @@ fn read_environment(config: DialerConfig, variables: &[(&str, &str)]) -> DialerC
 }
 
 #[tokio::test]
+async fn answer_of_a_captive_portal_does_not_outlast_a_dns_failure() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (address, lookup_count) = (listener.local_addr().unwrap(), AtomicUsize::new(0));
+    let dialer =
+        build_dialer(move |name| match (name == "relay.test").then(|| lookup_count.fetch_add(1, Ordering::Relaxed)) {
+            Some(0) => Ok(vec![address.ip()]),
+            Some(1) => Ok(vec![[127, 0, 0, 9].into()]),
+            _ => Err(io::Error::other("no server")),
+        });
+    for expected in [Some(address), None, Some(address)] {
+        assert_eq!(dial_peer_address(&dialer, format!("relay.test:{}", address.port())).await.ok(), expected);
+    }
+}
+
+#[tokio::test]
+async fn pac_script_gets_no_earlier_answer_after_a_denial() {
+    struct OfficeOnce(AtomicUsize);
+    impl DeviceBypass for OfficeOnce {
+        fn look_up_name(&self, _: &str) -> io::Result<Vec<IpAddr>> {
+            let is_in_office = self.0.fetch_add(1, Ordering::Relaxed) == 0;
+            is_in_office.then(|| vec![[10, 0, 0, 1].into()]).ok_or(io::ErrorKind::NotFound.into())
+        }
+
+        fn exclude_addresses(&self, _: String, _: Vec<IpAddr>) -> futures_util::future::BoxFuture<'_, ()> {
+            panic!("a script's lookup must exclude no address")
+        }
+    }
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let script = "function FindProxyForURL() { return isResolvable('intranet') ? 'PROXY office:1' : 'DIRECT'; }";
+    std::fs::write(&file, script).unwrap();
+    let pac_url = Some(file.path().display().to_string());
+    let dialer = Dialer::new(&DialerConfig { pac_url, ..DialerConfig::default() }).unwrap();
+    dialer.set_device_bypass(Some(Arc::new(OfficeOnce(AtomicUsize::new(0)))));
+    for expected in [Some(parse_address("office:1")), None] {
+        let routes = dialer.pac_file.as_ref().unwrap().find_routes(&parse_address("relay.test:443")).await;
+        assert_eq!(routes, Ok(vec![expected]));
+    }
+}
+
+#[tokio::test]
 async fn the_last_answer_is_used_when_dns_fails_or_stalls() {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let (address, lookup_count) = (listener.local_addr().unwrap(), AtomicUsize::new(0));

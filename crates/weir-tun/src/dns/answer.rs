@@ -10,7 +10,7 @@ use super::{
     Responder,
     message::{Query, is_truncated},
 };
-use crate::{capture::list_proxy_hosts, session::DeviceContext};
+use crate::session::DeviceContext;
 
 /// A stub resolver gives up after 5 s and asks again, which an unknown name should not need.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(3);
@@ -56,12 +56,13 @@ async fn answer_query(session: &DeviceContext, query: &Query<'_>) -> Option<Vec<
         Some(TYPE::TXT) => Some(RecordType::Txt),
         _ => None,
     };
-    if name.parse::<std::net::IpAddr>().is_ok()
-        || session.infrastructure_hosts.lock().contains(name)
-        // The resolver adds a search domain to a name such as `wpad`.
-        || list_proxy_hosts(client).any(|host| host == name || name.split('.').next() == Some(&host))
-    {
+    let hosts = session.bypass.infrastructure_hosts.lock().clone();
+    if name.parse::<std::net::IpAddr>().is_ok() || hosts.contains(name) {
         return None;
+    }
+    // After a failure, the resolver repeats a relay's name with a search domain, which a wildcard may cover.
+    if session.bypass.router.strip_search_domains(name).into_iter().any(|it| it.contains('.') && hosts.contains(it)) {
+        return Some(query.reply_without_records(RCODE::NameError));
     }
     let service = name.strip_suffix(DOMAIN_SUFFIX);
     let is_listed = || match (client.get_directory(), service, record_type) {

@@ -1,9 +1,12 @@
 //! Parses a DNS query and builds its replies.
 
-use std::net::Ipv4Addr;
+use std::{
+    hash::{BuildHasher, RandomState},
+    net::{IpAddr, Ipv4Addr, Ipv6Addr},
+};
 
 use simple_dns::{
-    CLASS, Name, OPCODE, Packet, PacketFlag, QCLASS, QTYPE, RCODE, ResourceRecord, TYPE,
+    CLASS, Name, OPCODE, Packet, PacketFlag, QCLASS, QTYPE, Question, RCODE, ResourceRecord, TYPE,
     rdata::{OPT, PTR, RData},
 };
 
@@ -95,6 +98,23 @@ impl<'a> Query<'a> {
     }
 }
 
+/// Returns `None` if `name` is no DNS name.
+pub fn build_query(name: &str, record_type: TYPE) -> Option<Vec<u8>> {
+    let mut packet = Packet::new_query(RandomState::new().hash_one(name) as u16);
+    packet.set_flags(PacketFlag::RECURSION_DESIRED);
+    packet.questions.push(Question::new(Name::new(name).ok()?, record_type.into(), CLASS::IN.into(), false));
+    packet.build_bytes_vec().ok()
+}
+
+pub fn list_addresses(reply: &[u8]) -> Vec<IpAddr> {
+    let find_address = |record: ResourceRecord<'_>| match record.rdata {
+        RData::A(data) => Some(Ipv4Addr::from(data.address).into()),
+        RData::AAAA(data) => Some(Ipv6Addr::from(data.address).into()),
+        _ => None,
+    };
+    Packet::parse(reply).into_iter().flat_map(|packet| packet.answers).filter_map(find_address).collect()
+}
+
 pub fn is_truncated(reply: &[u8]) -> bool {
     simple_dns::header_buffer::has_flags(reply, PacketFlag::TRUNCATION).unwrap_or(false)
 }
@@ -105,7 +125,7 @@ pub fn has_response_code(reply: &[u8], code: RCODE) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use simple_dns::{Question, rdata::SRV};
+    use simple_dns::rdata::SRV;
 
     use super::*;
 

@@ -12,7 +12,7 @@ use std::{
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
-use simple_dns::RCODE;
+use simple_dns::{RCODE, TYPE};
 use tokio::{
     net::{TcpStream, UdpSocket},
     sync::{Semaphore, oneshot},
@@ -22,7 +22,7 @@ use tokio::{
 use super::{
     DNS_PORT, MAX_TASK_COUNT, Responder,
     answer::SITE_TIMEOUT,
-    message::{Query, has_response_code},
+    message::{Query, build_query, has_response_code, list_addresses},
     read_message,
     scope::{Scope, select_servers},
     write_message,
@@ -88,7 +88,7 @@ impl Responder for RouterEndpoint {
             if is_answer(&reply) {
                 return Some(reply);
             }
-        } else if router.names.read().has_search_suffix(&query.name, &router.resolvers.read().1.search_domains) {
+        } else if router.strip_search_domains(&query.name).into_iter().any(|it| router.names.read().is_listed(it)) {
             return Some(query.reply_without_records(RCODE::NameError));
         }
         let deadline = Instant::now() + FORWARD_TIMEOUT;
@@ -140,6 +140,27 @@ impl Router {
 
     pub fn set_resolvers(&self, state: &NetworkState) {
         *self.resolvers.write() = (state.resolvers.clone(), state.upstreams.clone());
+    }
+
+    /// Returns `name` with each of the computer's search domains.
+    pub fn list_search_names(&self, name: &str) -> Vec<String> {
+        self.resolvers.read().1.search_domains.iter().map(|domain| format!("{name}.{domain}")).collect()
+    }
+
+    /// Returns each name that becomes `name` when a search domain is added.
+    pub fn strip_search_domains<'a>(&self, name: &'a str) -> Vec<&'a str> {
+        let domains = &self.resolvers.read().1.search_domains;
+        domains.iter().filter_map(|domain| name.strip_suffix(domain)?.strip_suffix('.')).collect()
+    }
+
+    /// Asks the computer's own servers, even for a captured `name`.
+    pub async fn resolve_without_device(self: &Arc<Self>, name: &str) -> Vec<IpAddr> {
+        let endpoint = &RouterEndpoint { router: self.clone(), server_index: None };
+        let query_addresses = async |record_type| {
+            Some(list_addresses(&endpoint.query_resolvers(name, &build_query(name, record_type)?, true).await?))
+        };
+        let (ipv4, ipv6) = tokio::join!(query_addresses(TYPE::A), query_addresses(TYPE::AAAA));
+        ipv4.into_iter().chain(ipv6).flatten().collect()
     }
 
     /// The result completes when a newer query needs the slot.

@@ -41,7 +41,6 @@ impl PacFile {
             let address = url.host().zip(url.port_or_known_default()).filter(|_| url.scheme().starts_with("http"));
             let (host, port) = address.ok_or_else(|| io::Error::other(format!("it redirects to {url}")))?;
             let address = Address { host: host.to_owned(), port };
-            self.record_host(&address);
             let stream = TcpStream::connect(&self.resolver.resolve(&address, super::LOAD_TIMEOUT).await?[..]).await?;
             let response = match url.scheme() {
                 "https" => request_page(HttpsStream::connect(stream, &address.host).await?, &url).await?,

@@ -42,7 +42,7 @@ const RELOAD_INTERVAL: Duration = Duration::from_secs(60);
 /// A network that needs a proxy may drop queries for outside names. The script then learns that they do not resolve.
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_LOOKUP_COUNT: usize = 16;
-/// Of the proxies, and of the hosts, that are remembered.
+/// Of the proxies that are remembered.
 const MAX_HISTORY_LENGTH: usize = 64;
 
 /// `None` if the system uses no file.
@@ -57,6 +57,7 @@ pub struct PacFile {
     /// `None` follows the desktop's setting.
     url: Option<Url>,
     resolver: Arc<Resolver>,
+    script_resolver: Arc<Resolver>,
     state: Mutex<State>,
     runner: ScriptRunner,
 }
@@ -69,21 +70,18 @@ struct State {
     load: Option<(Shared<BoxFuture<'static, LoadResult>>, Instant)>,
     /// Each remembers its methods of authentication.
     proxies: VecDeque<Arc<Proxy>>,
-    hosts: VecDeque<Address>,
 }
 
 impl PacFile {
-    pub fn new(url: &str, resolver: Arc<Resolver>) -> Result<Arc<Self>, ConfigError> {
+    pub fn new(url: &str, resolver: Arc<Resolver>, script_resolver: Arc<Resolver>) -> Result<Arc<Self>, ConfigError> {
         let url = (url != SYSTEM_PAC_URL).then(|| parse_url(url).ok_or(ConfigError::InvalidPacUrl)).transpose()?;
-        Ok(Arc::new(Self { url, resolver, state: Mutex::default(), runner: ScriptRunner::default() }))
+        Ok(Arc::new(Self { url, resolver, script_resolver, state: Mutex::default(), runner: ScriptRunner::default() }))
     }
 
     /// Returns the proxies for `target` in their order, with `None` for `DIRECT`. It is empty without a file.
     pub async fn find_routes(self: &Arc<Self>, target: &Address) -> Result<Vec<Option<Address>>, DialError> {
         let Some(script) = self.get_script().await? else { return Ok(Vec::new()) };
-        let routes = self.evaluate_script(&script, target).await.map_err(|error| report_failure(&script.url, error))?;
-        routes.iter().flatten().for_each(|proxy| self.record_host(proxy));
-        Ok(routes)
+        self.evaluate_script(&script, target).await.map_err(|error| report_failure(&script.url, error))
     }
 
     /// Returns the proxy at `address`, which gets no password.
@@ -94,18 +92,6 @@ impl PacFile {
             proxies.push_front(Arc::new(Proxy::new(address.clone(), None)));
             proxies[0].clone()
         })
-    }
-
-    /// Returns the file's servers and the proxies that it has named. Each is listed before its first lookup.
-    pub fn list_hosts(&self) -> Vec<Address> {
-        self.lock_state().hosts.iter().cloned().collect()
-    }
-
-    fn record_host(&self, address: &Address) {
-        let hosts = &mut self.lock_state().hosts;
-        hosts.retain(|host| host != address);
-        hosts.truncate(MAX_HISTORY_LENGTH - 1);
-        hosts.push_front(address.clone());
     }
 
     /// The load is a task of its own, so that it outlasts a dial that the direct route wins.
@@ -150,7 +136,7 @@ impl PacFile {
                 Evaluation::NeedsLookup(name) => name,
             };
             let addresses = match Address::parse(&format!("{name}:0")) {
-                Some(address) => self.resolver.resolve(&address, LOOKUP_TIMEOUT).await.unwrap_or_default(),
+                Some(address) => self.script_resolver.resolve(&address, LOOKUP_TIMEOUT).await.unwrap_or_default(),
                 None => Vec::new(),
             };
             lookups.insert(name, addresses.iter().map(|address| address.ip()).find(|address| address.is_ipv4()));

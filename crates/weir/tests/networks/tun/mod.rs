@@ -1,5 +1,6 @@
 //! The TUN device and split DNS. Every device, route and resolver setting is in a lab host's own namespaces.
 
+mod bypass;
 mod connections;
 mod flows;
 mod measurements;

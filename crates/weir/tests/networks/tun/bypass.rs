@@ -1,0 +1,77 @@
+//! The client's own traffic avoids the device, and the access network takes no name or address by it.
+
+use std::{
+    io::{Read, Write},
+    sync::{Arc, Mutex},
+};
+
+use super::{names::is_synthetic, *};
+
+/// Adds the controller `second.plant.example`, which the wildcard of `SERVICES` covers.
+fn add_covered_controller(deployment: &Deployment, client: &HostedNode) {
+    let path = deployment.get_topology_path();
+    let controllers = "controllers = ['controller.example:443', 'second.plant.example:443']\n";
+    fs::write(&path, controllers.to_owned() + &fs::read_to_string(&path).unwrap()).unwrap();
+    add_services(deployment, "");
+    client.read_json(&["status"]);
+}
+
+#[test]
+fn address_from_a_captive_portal_is_captured_again_on_the_next_network() {
+    require_lab!();
+    let (deployment, client) = start_site();
+    add_covered_controller(&deployment, &client);
+    crate::targets::serve_dns(&client, "127.0.0.1", |_, is_ipv4| Some((0, [10, 20, 0, 1].repeat(is_ipv4.into()))));
+    crate::targets::serve_dns(&client, "127.0.0.2", |_, _| Some((2, Vec::new())));
+    let _helper = start_helper(&client);
+    wait_until("the controller's address is excluded", || !is_captured(&client, "10.20.0.1"));
+    client.host.run(|| fs::write("/etc/resolv.conf", "nameserver 127.0.0.2\nsearch plant.example\n").unwrap());
+    wait_until("the address is captured", || is_captured(&client, "10.20.0.1"));
+    assert_eq!(resolve_name(&client, "second.plant.example"), None);
+}
+
+#[test]
+fn page_under_a_name_that_is_not_captured_is_foreign() {
+    require_lab!();
+    let (deployment, client) = start_site();
+    add_covered_controller(&deployment, &client);
+    let (_helper, listener) = (start_helper(&client), listen_on_all_addresses(&deployment.connector.host, 80));
+    for (origin, is_allowed) in [("a.plant.example", true), ("second.plant.example", false)] {
+        let (mut browser, service) = open_connection(&client, "app.corp.example", &listener);
+        let headers = format!("User-Agent: Mozilla/5.0\r\nHost: app.corp.example\r\nOrigin: http://{origin}");
+        write!(browser, "POST / HTTP/1.1\r\n{headers}\r\n\r\n").unwrap();
+        assert_eq!((&service).read(&mut [0]).is_ok(), is_allowed, "{origin}");
+    }
+}
+
+#[test]
+fn proxy_of_a_pac_file_is_dialed_outside_the_device_and_its_name_stays_captured() {
+    require_lab!();
+    let (deployment, mut client) = start_site();
+    let proxy_address = Arc::new(Mutex::new([10, 20, 9, 8]));
+    let answer = proxy_address.clone();
+    crate::targets::serve_dns(&client, "127.0.0.1", move |name, is_ipv4| {
+        let is_proxy = name == b"\x03app\x04corp\x07example";
+        Some(if is_proxy { (0, answer.lock().unwrap().repeat(is_ipv4.into())) } else { (3, Vec::new()) })
+    });
+    let path = client.directory().join("proxy.pac");
+    fs::write(&path, "function FindProxyForURL() { return 'PROXY app.corp.example:3128; DIRECT'; }").unwrap();
+    let config_path = client.directory().join("weir.toml");
+    fs::write(&config_path, format!("dialer.pac_url = {path:?}\n{}", fs::read_to_string(&config_path).unwrap()))
+        .unwrap();
+    client.start();
+    let _helper = start_helper(&client);
+    let rules = "table ip dials { chain output { type filter hook output priority -100;
+        oifname wan ip daddr 10.20.9.9 tcp dport 3128 counter reject; oifname weir0 tcp dport 3128 counter reject; }; }";
+    client.host.run_nftables(rules).unwrap();
+    read_output(client.host.command("ip").args(["route", "add", "10.0.0.0/8", "dev", "wan"]));
+    *proxy_address.lock().unwrap() = [10, 20, 9, 9];
+    let list_counters = || read_output(client.host.command("nft").args(["list", "table", "ip", "dials"]));
+    deployment.relays.iter().for_each(|relay| relay.kill());
+    wait_until("the client dials the proxy's real address", || {
+        let _ = client.create_command(&["status"]).output();
+        !list_counters().contains("10.20.9.9 tcp dport 3128 counter packets 0 ")
+    });
+    assert!(list_counters().contains("\"weir0\" tcp dport 3128 counter packets 0 "), "{}", list_counters());
+    assert!(is_synthetic(resolve_name(&client, "app.corp.example")));
+}
