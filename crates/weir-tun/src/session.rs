@@ -1,7 +1,7 @@
 //! The client's side: gets the device from the helper, and serves it until either ends.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     convert::Infallible,
     io,
     net::{IpAddr, SocketAddr},
@@ -112,6 +112,8 @@ pub(crate) struct DeviceContext {
     pub network: watch::Sender<NetworkState>,
     pub bypass: Arc<Bypass>,
     pub has_dns_over_tcp: bool,
+    /// The names below wildcards that their sites have resolved.
+    pub verified_names: Mutex<BTreeSet<String>>,
     router: Arc<Router>,
     flows: watch::Sender<FlowCounts>,
 }
@@ -178,6 +180,7 @@ async fn run_session(
         network: watch::Sender::new(state),
         bypass: Bypass::new(router.clone(), book).into(),
         has_dns_over_tcp,
+        verified_names: Mutex::default(),
         router,
         flows: watch::Sender::default(),
     });

@@ -14,6 +14,8 @@ use crate::session::DeviceContext;
 
 /// A stub resolver gives up after 5 s and asks again, which an unknown name should not need.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(3);
+/// For whether a name below a wildcard exists.
+const CHECK_TIMEOUT: Duration = Duration::from_secs(4);
 pub const SITE_TIMEOUT: Duration = Duration::from_secs(20);
 /// Any web page can make up names below a wildcard. From this use of the pool on, a new one must exist at its site.
 const MAX_UNCHECKED_PERCENT: usize = 25;
@@ -94,10 +96,15 @@ async fn answer_address(session: &DeviceContext, query: &Query<'_>) -> io::Resul
     let Ok(destination) = Destination::new(name, None) else { return Ok(query.reply_without_records(RCODE::NoError)) };
     let (book, directory) = (&session.address_book, session.gateway.client().get_directory());
     let is_listed = !destination.may_move() || directory.has_pattern(&HostPattern::Name(name.clone()));
-    let needs_check =
-        !is_listed && book.get_address(name).is_none() && book.get_used_percent() >= MAX_UNCHECKED_PERCENT;
-    if needs_check && query_site(session, name, RecordType::A).await?.is_empty() {
-        return Ok(query.reply_without_records(RCODE::NameError));
+    // The resolver may have made such a name from one of another domain.
+    let is_searched = !session.bypass.router.strip_search_domains(name).is_empty();
+    let is_over_limit = book.get_address(name).is_none() && book.get_used_percent() >= MAX_UNCHECKED_PERCENT;
+    if !is_listed && (is_searched || is_over_limit) && !session.verified_names.lock().contains(name) {
+        if timeout(CHECK_TIMEOUT, query_site(session, name, RecordType::A)).await??.is_empty() {
+            return Ok(query.reply_without_records(RCODE::NameError));
+        }
+        book.allocate_address(name, is_listed).await?;
+        session.verified_names.lock().insert(name.clone());
     }
     let address = book.allocate_address(name, is_listed).await?;
     if session.network.borrow().pool_conflicts.contains(&address.into()) {

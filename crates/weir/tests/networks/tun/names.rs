@@ -135,3 +135,23 @@ fn names_that_the_site_lacks_cannot_exhaust_the_pool() {
     assert_eq!(String::from_utf8(output.stdout).unwrap().matches("STREAM").count(), 62);
     assert!(["real.plant.example", "app.corp.example"].iter().all(|name| is_synthetic(resolve_name(&client, name))));
 }
+
+#[test]
+fn wildcard_over_a_search_domain_takes_only_the_names_that_its_site_resolves() {
+    require_lab!();
+    let (deployment, client) = start_site();
+    crate::targets::serve_dns(&deployment.connector, "127.0.0.1", |name, _| {
+        Some((if name.starts_with(b"\x03nas") { 2 } else { 3 }, Vec::new()))
+    });
+    start_hotel_dns(&client);
+    let settings = "nameserver 127.0.0.1\nsearch plant.example home.example\noptions ndots:5\n";
+    client.host.run(|| fs::write("/etc/resolv.conf", settings).unwrap());
+    let _helper = start_helper(&client);
+    // The site's hosts file has an IPv4 address for `a`, and an IPv6 address for `b`.
+    for name in ["a", "b", "b.plant.example", "app.corp.example"] {
+        assert!(is_synthetic(resolve_name(&client, name)), "{name}");
+    }
+    for name in ["printer", "nas", "www.example.org"] {
+        assert_eq!(resolve_name(&client, name), Some(HOTEL_ADDRESS.into()), "{name}");
+    }
+}
