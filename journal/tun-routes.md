@@ -12,7 +12,7 @@ rejected from the kernel's behavior as a model recalls it, and not run.
 | **The table `local`** | Chosen. It precedes every rule, and the kernel removes the routes with the device. They have the scope `global`, so that the kernel does not look for a gateway on the device |
 
 Only the helper now withdraws a route. An open connection stays on the device by a rule for the device's source addresses. That
-rule does move ahead of the others, and never back. It matters only for a connection whose subnet is no longer captured.
+rule does move, to the last priority before all others ([laptop2-5](bugs/laptop2-5.md)). It matters only for a connection whose subnet is no longer captured.
 
 | For an unconnected UDP socket | Result |
 |---|---|

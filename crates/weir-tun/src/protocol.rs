@@ -29,6 +29,7 @@ use crate::{Pool, dns::router::Upstreams, names::CapturedNames};
 const SOCKET_NAME: &str = "weir-tun";
 /// The device, and a UDP and a TCP socket for each of five DNS addresses.
 const MAX_DESCRIPTOR_COUNT: usize = 11;
+const ROUTER_BYTE: u8 = b' ';
 const MAX_MESSAGE_SIZE: u64 = 4 << 20;
 
 /// From the client: what it serves.
@@ -100,12 +101,24 @@ pub async fn is_helper_running() -> bool {
     connect_to_helper().await.is_ok()
 }
 
-pub async fn send_descriptors(socket: &UnixStream, descriptors: &[BorrowedFd<'_>]) -> io::Result<()> {
+/// Sends the device and the client's own DNS sockets, and then the router's with `state`. A client of release 0.3.0 would
+/// serve the latter wrongly. It reads their byte as white space, which closes them.
+pub async fn send_descriptors(
+    socket: &UnixStream,
+    state: &NetworkState,
+    [own, shared]: [&[BorrowedFd<'_>]; 2],
+) -> io::Result<()> {
+    send_bytes(socket, &[0], own).await?;
+    send_bytes(socket, &[&[ROUTER_BYTE], &serde_json::to_vec(state)?[..], b"\n"].concat(), shared).await
+}
+
+/// `bytes` must fit the socket's buffer.
+async fn send_bytes(socket: &UnixStream, bytes: &[u8], descriptors: &[BorrowedFd<'_>]) -> io::Result<()> {
     let send = || {
         let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(MAX_DESCRIPTOR_COUNT))];
         let mut control = SendAncillaryBuffer::new(&mut space);
         control.push(SendAncillaryMessage::ScmRights(descriptors));
-        Ok(rustix::net::sendmsg(socket, &[IoSlice::new(&[0])], &mut control, SendFlags::NOSIGNAL)?)
+        Ok(rustix::net::sendmsg(socket, &[IoSlice::new(bytes)], &mut control, SendFlags::NOSIGNAL)?)
     };
     socket.async_io(Interest::WRITABLE, send).await.map(drop)
 }
@@ -117,21 +130,27 @@ pub fn send_refusal(socket: UnixStream, cause: &str) {
 
 /// Returns the device and the DNS sockets.
 pub async fn receive_descriptors(socket: &mut UnixStream) -> io::Result<(OwnedFd, Vec<OwnedFd>)> {
-    let receive = || {
+    let receive = |socket: &UnixStream| {
         let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(MAX_DESCRIPTOR_COUNT))];
         let mut control = RecvAncillaryBuffer::new(&mut space);
-        rustix::net::recvmsg(&*socket, &mut [IoSliceMut::new(&mut [0])], &mut control, RecvFlags::CMSG_CLOEXEC)?;
+        rustix::net::recvmsg(socket, &mut [IoSliceMut::new(&mut [0])], &mut control, RecvFlags::CMSG_CLOEXEC)?;
         let lists = control.drain().filter_map(|message| match message {
             RecvAncillaryMessage::ScmRights(descriptors) => Some(descriptors),
             _ => None,
         });
         Ok(lists.flatten().collect())
     };
-    let mut descriptors: Vec<_> = socket.async_io(Interest::READABLE, receive).await?;
+    let mut descriptors: Vec<_> = socket.async_io(Interest::READABLE, || receive(socket)).await?;
     if descriptors.is_empty() {
         let mut cause = String::new();
         socket.take(MAX_MESSAGE_SIZE).read_to_string(&mut cause).await?;
         return Err(io::Error::other(format!("the helper has refused this client: {cause}")));
+    }
+    let mut next_byte = [0];
+    let peek = || Ok(rustix::net::recv(&*socket, &mut next_byte, RecvFlags::PEEK)?);
+    socket.async_io(Interest::READABLE, peek).await?;
+    if next_byte == [ROUTER_BYTE] {
+        descriptors.extend(socket.async_io(Interest::READABLE, || receive(socket)).await?);
     }
     Ok((descriptors.remove(0), descriptors))
 }

@@ -112,6 +112,8 @@ pub(crate) struct DeviceContext {
     pub network: watch::Sender<NetworkState>,
     pub bypass: Arc<Bypass>,
     pub has_dns_over_tcp: bool,
+    /// Set while the last fetch for an unknown name has failed, so that the name may be a new service's.
+    pub fetch_failed_at: Mutex<Option<tokio::time::Instant>>,
     /// The names below wildcards that their sites have resolved.
     pub verified_names: Mutex<BTreeSet<String>>,
     router: Arc<Router>,
@@ -180,6 +182,7 @@ async fn run_session(
         network: watch::Sender::new(state),
         bypass: Bypass::new(router.clone(), book).into(),
         has_dns_over_tcp,
+        fetch_failed_at: Mutex::default(),
         verified_names: Mutex::default(),
         router,
         flows: watch::Sender::default(),

@@ -3,7 +3,10 @@
 use std::{io, time::Duration};
 
 use simple_dns::{RCODE, TYPE};
-use tokio::{io::AsyncReadExt, time::timeout};
+use tokio::{
+    io::AsyncReadExt,
+    time::{Instant, timeout},
+};
 use weir_directory::{DOMAIN_SUFFIX, Destination, HostPattern, RecordType};
 
 use super::{
@@ -72,11 +75,20 @@ async fn answer_query(session: &DeviceContext, query: &Query<'_>) -> Option<Vec<
         (directory, None, Some(_)) => directory.match_record_name(name).next().is_some(),
         (directory, None, None) => directory.match_host(name).next().is_some(),
     };
+    if service.is_none() && !is_listed() {
+        if session.bypass.router.strip_search_domains(name).into_iter().any(|it| may_be_service(session, it)) {
+            return Some(query.reply_without_records(RCODE::NameError));
+        } else if !session.bypass.router.names.read().has_parent_domain(name) {
+            return None;
+        }
+    }
     // An idle client's directory may be old.
     if !is_listed() {
         let fetch = timeout(FETCH_TIMEOUT, client.fetch_directory()).await;
         if !is_listed() {
-            let code = if matches!(fetch, Ok(Ok(_))) { RCODE::NameError } else { RCODE::ServerFailure };
+            let is_current = matches!(fetch, Ok(Ok(_)));
+            *session.fetch_failed_at.lock() = (!is_current).then(Instant::now);
+            let code = if is_current { RCODE::NameError } else { RCODE::ServerFailure };
             return service.map(|_| query.reply_without_records(code));
         }
     }
@@ -89,6 +101,18 @@ async fn answer_query(session: &DeviceContext, query: &Query<'_>) -> Option<Vec<
         tracing::warn!(event = "tun_lookup_failed", name, %error);
         query.reply_without_records(RCODE::ServerFailure)
     }))
+}
+
+/// Whether the resolver must not find `name` with a search domain. `NAME.weir.DOMAIN` can also be a public name.
+fn may_be_service(session: &DeviceContext, name: &str) -> bool {
+    let directory = session.gateway.client().get_directory();
+    match name.strip_suffix(DOMAIN_SUFFIX) {
+        Some(service) => {
+            directory.contents().services.get(service).is_some()
+                || session.fetch_failed_at.lock().is_some_and(|it| it.elapsed() < SITE_TIMEOUT)
+        }
+        None => session.bypass.router.names.read().is_listed(name),
+    }
 }
 
 async fn answer_address(session: &DeviceContext, query: &Query<'_>) -> io::Result<Vec<u8>> {

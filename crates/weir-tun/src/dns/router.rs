@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use futures_util::{StreamExt, stream::FuturesUnordered};
+use futures_util::{StreamExt, future::join_all, stream::FuturesUnordered};
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use simple_dns::{RCODE, TYPE};
@@ -47,6 +47,8 @@ pub struct Upstreams {
     pub search_domains: Vec<String>,
     /// Those of systemd-resolved, if programs use it.
     pub scopes: Option<Vec<Scope>>,
+    /// A server that would send a query back. `scopes` stand in for it.
+    pub looping_server: Option<IpAddr>,
 }
 
 pub struct Router {
@@ -83,13 +85,12 @@ impl Responder for RouterEndpoint {
         };
         let is_answer = |reply: &Vec<u8>| !has_response_code(reply, RCODE::Refused);
         let is_listed = router.names.read().is_listed(&query.name);
-        if is_listed {
+        let has_listed_prefix = |it| router.names.read().is_listed(it);
+        if is_listed || router.strip_search_domains(&query.name).into_iter().any(has_listed_prefix) {
             let reply = router.query_client(request, is_udp, now + SITE_TIMEOUT).await?;
             if is_answer(&reply) {
                 return Some(reply);
             }
-        } else if router.strip_search_domains(&query.name).into_iter().any(|it| router.names.read().is_listed(it)) {
-            return Some(query.reply_without_records(RCODE::NameError));
         }
         let deadline = Instant::now() + FORWARD_TIMEOUT;
         let mut reply = tokio::select! {
@@ -100,7 +101,8 @@ impl Responder for RouterEndpoint {
         if is_unknown && !is_listed && router.names.read().has_parent_domain(&query.name) {
             reply = router.query_client(request, is_udp, deadline).await.filter(is_answer).or(reply);
         }
-        Some(reply.unwrap_or_else(|| query.reply_without_records(RCODE::ServerFailure)))
+        // No server was reachable. systemd-resolved would keep a SERVFAIL after the network has returned.
+        Some(reply.unwrap_or_else(|| query.reply_without_records(RCODE::Refused)))
     }
 
     /// The helper has no metrics.
@@ -113,7 +115,9 @@ impl RouterEndpoint {
     async fn query_resolvers(&self, name: &str, request: &[u8], is_udp: bool) -> Option<Vec<u8>> {
         if let Some(index) = self.server_index {
             let server = *self.router.resolvers.read().0.get(index)?;
-            return forward_request(server, request, is_udp).await.ok();
+            if self.router.resolvers.read().1.looping_server != Some(server.ip()) {
+                return forward_request(server, request, is_udp).await.ok();
+            }
         }
         let server_lists = match &*self.router.resolvers.read() {
             (_, Upstreams { scopes: Some(scopes), .. }) => select_servers(scopes, name),
@@ -161,6 +165,12 @@ impl Router {
         };
         let (ipv4, ipv6) = tokio::join!(query_addresses(TYPE::A), query_addresses(TYPE::AAAA));
         ipv4.into_iter().chain(ipv6).flatten().collect()
+    }
+
+    /// Lets the queries that wait for the computer's servers finish, for up to `FORWARD_TIMEOUT`.
+    pub async fn wait_for_forwards(&self) {
+        let mut senders = std::mem::take(&mut *self.forwards.lock());
+        let _ = timeout(FORWARD_TIMEOUT, join_all(senders.iter_mut().map(oneshot::Sender::closed))).await;
     }
 
     /// The result completes when a newer query needs the slot.

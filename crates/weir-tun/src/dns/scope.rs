@@ -28,8 +28,11 @@ impl Scope {
     }
 }
 
-/// Returns the servers of each scope that is asked for `name`.
+/// Returns the servers of each scope that is asked for `name`. No server gets a single label.
 pub fn select_servers(scopes: &[Scope], name: &str) -> Vec<Vec<SocketAddr>> {
+    if !name.is_empty() && !name.contains('.') {
+        return Vec::new();
+    }
     let best_rank = scopes.iter().filter_map(|scope| scope.get_rank(name)).max().or(Some(0));
     scopes.iter().filter(|scope| scope.get_rank(name) == best_rank).map(|scope| scope.servers.clone()).collect()
 }

@@ -6,26 +6,18 @@ mod reconciler;
 pub mod resolved;
 pub mod resolver;
 pub mod routes;
+mod servers;
 mod settings;
 mod shared_file;
 
 use std::{
     collections::BTreeSet,
-    convert::Infallible,
     io,
-    net::{IpAddr, SocketAddr},
     os::fd::{AsFd, OwnedFd},
-    sync::Arc,
-    time::Duration,
 };
 
 use futures_util::FutureExt;
-use socket2::{Domain, Socket, Type};
-use tokio::{
-    net::{UnixListener, UnixStream},
-    task::JoinSet,
-    time::sleep,
-};
+use tokio::net::{UnixListener, UnixStream};
 
 pub use self::cleanup::restore_system;
 use self::{
@@ -34,21 +26,17 @@ use self::{
     reconciler::follow_client,
     resolver::restore_resolver,
     routes::list_device_settings,
+    servers::DnsServers,
     settings::replace_settings,
 };
 use crate::{
     Pool,
     device::Device,
-    dns::{
-        self, DNS_PORT,
-        router::{CLIENT_SERVER, LOOPBACK_SERVERS, Router},
-    },
-    pool::Side,
-    protocol, sender_filter,
+    protocol::{self, NetworkState},
+    sender_filter,
 };
 
 const DEVICE_NAME: &str = "weir0";
-const RESTORE_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Clone, Copy)]
 pub struct HelperOptions {
@@ -70,27 +58,22 @@ pub async fn serve_helper(options: HelperOptions, stop: impl Future<Output = ()>
     log_failure(remove_leftovers(options.pool).await);
     drop(lock);
     tracing::info!(event = "tun_helper_started", user_id = options.user_id, pool = %options.pool);
-    let stop = stop.shared();
+    let (stop, mut servers) = (stop.shared(), DnsServers::default());
     let result = loop {
-        tokio::select! {
+        let accepted = tokio::select! {
             biased;
             () = stop.clone() => break Ok(()),
-            never = keep_resolver_restored() => match never {},
-            socket = accept_client(&listener, options) => match socket {
-                Ok(socket) => log_failure(serve_client(socket, options, stop.clone()).await),
-                Err(error) => break Err(error),
-            },
+            never = servers.follow_resolver() => match never {},
+            accepted = accept_client(&listener, options) => accepted,
+        };
+        match accepted {
+            Ok(socket) => log_failure(serve_client(socket, options, &mut servers, stop.clone()).await),
+            Err(error) => break Err(error),
         }
+        servers.end_session().await;
     };
+    servers.router.wait_for_forwards().await;
     result.and(restore_resolver().await).and(remove_settings().await)
-}
-
-/// A VPN can put back a copy of `/etc/resolv.conf` that has the lines of an earlier session.
-async fn keep_resolver_restored() -> Infallible {
-    loop {
-        sleep(RESTORE_INTERVAL).await;
-        let _ = restore_resolver().await;
-    }
 }
 
 fn log_failure(result: io::Result<()>) {
@@ -113,21 +96,10 @@ async fn accept_client(listener: &UnixListener, options: HelperOptions) -> io::R
 async fn serve_client(
     socket: UnixStream,
     HelperOptions { user_id, pool }: HelperOptions,
+    servers: &mut DnsServers,
     stop: impl Future<Output = ()>,
 ) -> io::Result<()> {
-    let (router, mut dns_servers) = (Arc::<Router>::default(), JoinSet::new());
-    let add_dns_sockets = |descriptor| {
-        let mut sockets = bind_dns_sockets(CLIENT_SERVER.into())?;
-        for address in
-            [pool.get_address(Side::Application, false)].into_iter().chain(LOOPBACK_SERVERS.map(IpAddr::from))
-        {
-            for socket in bind_dns_sockets(address)? {
-                dns::start_server(&mut dns_servers, &router.create_endpoint(address), pool, socket.try_clone()?)?;
-                sockets.push(socket);
-            }
-        }
-        Ok((descriptor, sockets))
-    };
+    let add_dns_sockets = |descriptor| Ok((descriptor, servers.start_session(pool)?));
     let (descriptor, dns_sockets) = match create_device(pool).await.and_then(add_dns_sockets) {
         Ok(result) => result,
         Err(error) => {
@@ -139,20 +111,21 @@ async fn serve_client(
     let filter = sender_filter::attach_filter(descriptor.as_fd(), user_id);
     let has_sender_filter =
         filter.inspect_err(|error| tracing::warn!(event = "tun_filter_unavailable", %error)).is_ok();
-    let descriptors: Vec<_> = [descriptor.as_fd()].into_iter().chain(dns_sockets.iter().map(AsFd::as_fd)).collect();
-    match protocol::send_descriptors(&socket, &descriptors).await {
+    let [own, shared] = dns_sockets.each_ref().map(|sockets| Vec::from_iter(sockets.iter().map(AsFd::as_fd)));
+    let state = NetworkState { pool, has_sender_filter, ..NetworkState::default() };
+    match protocol::send_descriptors(&socket, &state, [&[&[descriptor.as_fd()], &own[..]].concat(), &shared]).await {
         // The peer only checked that the helper runs.
         Err(error) if error.kind() == io::ErrorKind::BrokenPipe => return Ok(()),
         result => result?,
     }
-    // The ports must close with the client.
+    // The client's own ports must close with the client.
     drop(dns_sockets);
     let result = tokio::select! {
         () = stop => Ok(()),
-        result = follow_client(socket, &router, pool, has_sender_filter) => result,
+        result = follow_client(socket, &servers.router, state) => result,
     };
     let restoration = restore_resolver().await;
-    dns_servers.shutdown().await;
+    servers.end_session().await;
     log_failure(end_connections(&Device::new(descriptor)?, pool).await);
     let has_ended =
         |error: &io::Error| matches!(error.kind(), io::ErrorKind::BrokenPipe | io::ErrorKind::ConnectionReset);
@@ -169,17 +142,4 @@ async fn create_device(pool: Pool) -> io::Result<OwnedFd> {
     let _ = run_program("ip", &["link", "set", DEVICE_NAME, "addrgenmode", "none"], "").await;
     replace_settings(&BTreeSet::new(), &list_device_settings(pool, false)).await?;
     device.as_fd().try_clone_to_owned()
-}
-
-/// Another server may listen on the port for all addresses. UDP can share it, and only large replies need TCP.
-fn bind_dns_sockets(address: IpAddr) -> io::Result<Vec<Socket>> {
-    let address = SocketAddr::new(address, DNS_PORT);
-    let bind_socket = |socket_type: Type| {
-        let socket = Socket::new(Domain::IPV4, socket_type.nonblocking(), None)?;
-        socket.set_reuse_address(true)?;
-        socket.bind(&address.into()).map(|()| socket)
-    };
-    let udp = bind_socket(Type::DGRAM).map_err(|error| io::Error::other(format!("cannot bind {address}: {error}")))?;
-    let tcp = bind_socket(Type::STREAM).and_then(|socket| socket.listen(128).map(|()| socket));
-    Ok([udp].into_iter().chain(tcp).collect())
 }

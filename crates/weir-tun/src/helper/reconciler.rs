@@ -55,15 +55,9 @@ struct Reconciler<'a> {
 }
 
 /// Applies the client's captures to each state of the network, until the client ends.
-pub async fn follow_client(
-    mut socket: UnixStream,
-    router: &Router,
-    pool: Pool,
-    has_sender_filter: bool,
-) -> io::Result<()> {
+pub async fn follow_client(mut socket: UnixStream, router: &Router, state: NetworkState) -> io::Result<()> {
     let ((reader, mut writer), monitor) = (socket.split(), RouteMonitor::open()?);
-    let state = NetworkState { pool, has_sender_filter, ..NetworkState::default() };
-    let (capture, resolvers) = Default::default();
+    let (pool, (capture, resolvers)) = (state.pool, Default::default());
     let report = watch::Sender::new(Report { state, ..Report::default() });
     let reconciler = Reconciler { pool, router, capture, resolvers, report };
     let receive_captures = protocol::receive_messages::<Capture>(reader).try_for_each(async |capture| {

@@ -27,6 +27,9 @@ pub struct ResolvedState {
     pub scopes: Vec<Scope>,
     /// One of `scopes` uses DNS over TLS or DNSSEC, which the helper's forwarding does not.
     has_secured_scope: bool,
+    /// It reads `/etc/resolv.conf`, unless its own configuration names global servers.
+    is_file_foreign: bool,
+    global_servers: Vec<SocketAddr>,
     /// Set if the device has no protocol that the helper does not serve.
     device_scope: Option<Scope>,
 }
@@ -56,6 +59,7 @@ impl ResolvedState {
             };
             let (current_server, mut servers) = (parse_servers(current_server), parse_servers(servers));
             servers.sort_by_key(|server| !current_server.contains(server));
+            state.global_servers.extend(servers.iter().filter(|_| link_index == 0));
             fallback_servers.extend(parse_servers(fallback));
             let domains =
                 domains.iter().map(|it| it.trim_start_matches('~').trim_end_matches('.').to_ascii_lowercase());
@@ -71,10 +75,18 @@ impl ResolvedState {
                 state.scopes.push(scope);
             }
         }
+        state.is_file_foreign = text.contains("resolv.conf mode: foreign");
         if state.scopes.is_empty() && !fallback_servers.is_empty() {
             state.scopes.push(Scope::for_servers(fallback_servers));
         }
         state
+    }
+
+    /// Whether its global servers are those of `/etc/resolv.conf`, so that a query from the helper would return to it.
+    pub fn may_ask_helper(&self, file_servers: &[SocketAddr]) -> bool {
+        self.is_file_foreign
+            && !self.has_secured_scope
+            && self.global_servers.iter().all(|it| file_servers.contains(it))
     }
 
     /// systemd-resolved asks the links with the longest matching domain, all at once.

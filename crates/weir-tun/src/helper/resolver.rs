@@ -48,10 +48,16 @@ pub struct ResolverState {
 }
 
 impl ResolverState {
+    /// Like [`Self::read`], without systemd-resolved.
+    pub fn read_file() -> Self {
+        let [text, host_name] =
+            [RESOLV_CONF, "/proc/sys/kernel/hostname"].map(|it| read_text(it.as_ref()).unwrap_or_default());
+        Self::parse(&text, &host_name)
+    }
+
     pub async fn read(device_server: IpAddr) -> Self {
-        let read_file = |path: &str| read_text(path.as_ref()).unwrap_or_default();
-        let mut state = Self::parse(&read_file(RESOLV_CONF), &read_file("/proc/sys/kernel/hostname"));
-        state.has_resolve_module = read_file("/etc/nsswitch.conf").lines().any(|line| {
+        let mut state = Self::read_file();
+        state.has_resolve_module = read_text("/etc/nsswitch.conf".as_ref()).unwrap_or_default().lines().any(|line| {
             line.strip_prefix("hosts:").is_some_and(|it| it.split_ascii_whitespace().any(|word| word == "resolve"))
         });
         let has_stub = state.file_servers.iter().any(|server| server.ip() == RESOLVED_STUB);
@@ -94,7 +100,9 @@ impl ResolverState {
         let scopes = self.resolved.as_ref().map(|_| self.get_resolved().map_or(Vec::new(), |it| it.scopes.clone()));
         let file_servers = self.file_servers.iter().filter(|_| scopes.is_none() || self.needs_edits(capture));
         let servers = file_servers.chain(scopes.iter().flatten().flat_map(|scope| &scope.servers)).copied().collect();
-        (servers, Upstreams { search_domains: self.search_domains.clone(), scopes })
+        let looping_server =
+            self.get_resolved().filter(|it| it.may_ask_helper(&self.file_servers)).map(|_| RESOLVED_STUB.into());
+        (servers, Upstreams { search_domains: self.search_domains.clone(), scopes, looping_server })
     }
 
     /// Sends the names of `capture` to the helper.
@@ -202,15 +210,18 @@ mod tests {
     use super::*;
 
     #[test]
-    fn edits_fill_the_first_three_servers_and_can_be_undone() {
+    fn edits_keep_every_server_and_can_be_undone() {
         let servers = "nameserver 10.0.0.1\n";
-        let texts = ["", "nameserver 10.0.0.1", "# \u{e9}\r\nsearch x\noptions rotate\nnameserver\tfd00::1 # b\n"];
+        let texts =
+            ["", "nameserver 10.0.0.1", "# \u{e9}\r\nsearch x\noptions rotate ndots:2\nnameserver\tfd00::1 # b\n"];
         for text in texts.map(String::from).into_iter().chain((2..5).map(|count| servers.repeat(count))) {
             let edited = add_edits(&text);
             let added: Vec<_> = list_servers(&edited)[..3].iter().map(SocketAddr::ip).collect();
             let forwarders: Vec<_> = added.into_iter().filter(|&it| it != PLACEHOLDER_SERVER).collect();
             assert_eq!(forwarders, LOOPBACK_SERVERS[..list_servers(&text).len().min(3)]);
-            assert!(edited.ends_with(&text));
+            let own_servers = if text.is_empty() { Vec::new() } else { list_servers(&text) };
+            assert_eq!(list_servers(&edited)[3..], own_servers);
+            assert_eq!(edited.splitn(5, '\n').last(), Some(text.as_str()));
             assert_eq!(remove_edits(&edited), text);
         }
     }

@@ -25,8 +25,7 @@ use crate::{Pool, device::watch_descriptor, pool::Side};
 
 /// `RTMGRP_LINK`, the groups of addresses, routes and rules for IPv4, and those for IPv6.
 const ROUTE_GROUPS: u32 = 0x1 | 0x10 | 0x40 | 0x80 | 0x100 | 0x400 | 1 << (libc::RTNLGRP_IPV6_RULE - 1);
-/// That of the device's rules while no other rule precedes it. The rule for the main table has 32,766.
-const MAX_RULE_PRIORITY: u32 = 5000;
+const MAIN_RULE_PRIORITY: u32 = 32_766;
 
 /// The routes and rules of all tables, and the state of the device.
 #[derive(Debug, Default)]
@@ -37,7 +36,10 @@ pub struct RouteTable {
     /// The other links' own addresses.
     local_addresses: BTreeSet<IpAddr>,
     pub broadcast_addresses: BTreeSet<IpAddr>,
-    other_rule_priorities: BTreeSet<u32>,
+    /// With whether the rule is for IPv6.
+    other_rule_priorities: BTreeSet<(bool, u32)>,
+    /// The tables that every program's packets consult before the main one, each for a range of destinations.
+    general_tables: Vec<(u32, IpNet)>,
 }
 
 /// What the device's routes and rules are derived from, besides the [`RouteTable`].
@@ -56,7 +58,7 @@ impl RouteTable {
         for (family, any) in [("-4", IpAddr::from(Ipv4Addr::UNSPECIFIED)), ("-6", Ipv6Addr::UNSPECIFIED.into())] {
             if any.is_ipv4() || Path::new("/proc/sys/net/ipv6").exists() {
                 // The JSON of some routes repeats a key or is malformed.
-                let script = "link show\naddress show\nroute show table all\nrule show\n";
+                let script = "link show\naddress show\nrule show\nroute show table all\n";
                 let output = run_program("ip", &[family, "-Numeric", "-oneline", "-batch", "-"], script).await?;
                 table.add_lines(&String::from_utf8_lossy(&output), any);
             }
@@ -64,13 +66,14 @@ impl RouteTable {
         Ok(table)
     }
 
-    /// `text` is the output of `ip` for the address family of `any`. A line that is not understood is skipped.
+    /// `text` is the output of `ip` for the address family of `any`. The rules precede the routes. A line that
+    /// is not understood is skipped.
     pub fn add_lines(&mut self, text: &str, any: IpAddr) {
         for line in text.lines() {
             let words: Vec<_> = line.split([' ', '\t', '\\']).filter(|word| !word.is_empty()).collect();
             let number = words.first().and_then(|word| word.strip_suffix(':')?.parse().ok());
             match (number, words.get(1).copied()) {
-                (Some(priority), Some("from" | "not")) => self.add_rule(priority, &words),
+                (Some(priority), Some("from" | "not")) => self.add_rule(priority, &words, any),
                 (Some(_), Some(DEVICE_NAME)) => {
                     let address = words.get(3).and_then(|word| parse_subnet(word));
                     self.own_settings.extend(address.map(|it| Setting::Address(it.addr())));
@@ -85,7 +88,7 @@ impl RouteTable {
         }
     }
 
-    fn add_rule(&mut self, priority: u32, words: &[&str]) {
+    fn add_rule(&mut self, priority: u32, words: &[&str], any: IpAddr) {
         let parse_flow = || {
             let remote = SocketAddr::new(parse_value(words, "to")?, parse_value(words, "dport")?);
             Some(Setting::FlowRule { priority, port: parse_value(words, "sport")?, remote })
@@ -94,7 +97,17 @@ impl RouteTable {
         match parse_value(words, "lookup") {
             Some(DEVICE_TABLE) => self.own_settings.extend(parse_source().or_else(parse_flow)),
             Some(LOCAL_TABLE) => {}
-            _ => drop(self.other_rule_priorities.insert(priority)),
+            table => {
+                self.other_rule_priorities.insert((any.is_ipv6(), priority));
+                let destinations = match words[1..words.iter().position(|&word| word == "lookup").unwrap_or(1)] {
+                    ["from", "all"] | ["from", "all", "iif", "lo"] | ["not", "from", "all", "fwmark", _] => {
+                        IpNet::new(any, 0).ok()
+                    }
+                    ["from", "all", "to", subnet] => parse_subnet(subnet),
+                    _ => None,
+                };
+                self.general_tables.extend(table.zip(destinations).filter(|_| priority < MAIN_RULE_PRIORITY));
+            }
         }
     }
 
@@ -115,12 +128,24 @@ impl RouteTable {
             self.broadcast_addresses.insert(subnet.addr());
         } else if route_type == libc::RTN_LOCAL && subnet.prefix_len() == subnet.max_prefix_len() {
             self.local_addresses.insert(subnet.addr());
-        } else if ![libc::RTN_THROW, libc::RTN_MULTICAST].contains(&route_type) {
+        } else if [libc::RTN_UNICAST, libc::RTN_LOCAL].contains(&route_type) && self.is_consulted(table, subnet) {
             // A gateway of the other address family follows the name of that family.
             let next_hops = words.split(|&word| word == "via").skip(1);
             let gateways = next_hops.filter_map(|words| words.iter().take(2).find_map(|word| word.parse().ok()));
             self.other_routes.extend(gateways.map(Some).chain([None]).map(|gateway| (subnet, gateway)));
         }
+    }
+
+    fn is_consulted(&self, table: u32, subnet: IpNet) -> bool {
+        [MAIN_TABLE, LOCAL_TABLE].contains(&table)
+            || self.general_tables.iter().any(|(it, destinations)| *it == table && destinations.contains(&subnet))
+    }
+
+    /// Returns the last priority before all other rules. A rule that is added without one gets the one before the first, so
+    /// an earlier priority would change the order of other programs' rules.
+    fn select_rule_priority(&self, is_ipv6: bool) -> u32 {
+        let first = self.other_rule_priorities.iter().find(|(it, _)| *it == is_ipv6);
+        first.map_or(MAIN_RULE_PRIORITY, |&(_, priority)| priority).saturating_sub(1)
     }
 
     /// Returns the addresses of the pool that lead to no service, because the computer needs them on another link.
@@ -136,14 +161,6 @@ impl RouteTable {
 
     /// Returns every setting that the device needs.
     pub fn plan_settings(&self, pool: Pool, request: &RouteRequest) -> BTreeSet<Setting> {
-        let first_priority = self.other_rule_priorities.first().map_or(u32::MAX, |it| it.saturating_sub(1));
-        // A rule that is added without a priority gets the one before the first. A constant 0 would reverse such rules.
-        let own_priorities = self.own_settings.iter().filter_map(|setting| match setting {
-            Setting::SourceRule { priority, .. } => Some(*priority),
-            _ => None,
-        });
-        // A move back could pass a rule that has been added since the table was read.
-        let priority = own_priorities.fold(first_priority.min(MAX_RULE_PRIORITY), u32::min);
         let mut settings = list_device_settings(pool, request.has_ipv6);
         for is_ipv6 in [false, true].into_iter().filter(|&is_ipv6| request.has_ipv6 || !is_ipv6) {
             let source = pool.get_address(Side::Application, is_ipv6);
@@ -151,7 +168,10 @@ impl RouteTable {
             settings.extend([
                 Setting::UnreachableRoute { table, subnet },
                 Setting::DeviceRoute { table, subnet, source },
-                Setting::SourceRule { priority, source: pool.get_device_subnet(is_ipv6) },
+                Setting::SourceRule {
+                    priority: self.select_rule_priority(is_ipv6),
+                    source: pool.get_device_subnet(is_ipv6),
+                },
             ]);
         }
         let routes = self.plan_routes(pool, &request.subnets, &request.excluded_addresses);
@@ -167,7 +187,11 @@ impl RouteTable {
             .insert(Setting::UnreachableRoute { table: LOCAL_TABLE, subnet: IpAddr::from(PLACEHOLDER_SERVER).into() });
         // An unconnected socket has no source address, so its flow needs a rule once its destination has no route.
         let flows = request.flows.iter().filter(|(_, remote)| !routes.iter().any(|it| it.contains(&remote.ip())));
-        settings.extend(flows.map(|&(port, remote)| Setting::FlowRule { priority, port, remote }));
+        settings.extend(flows.map(|&(port, remote)| Setting::FlowRule {
+            priority: self.select_rule_priority(remote.is_ipv6()),
+            port,
+            remote,
+        }));
         settings
     }
 
@@ -233,6 +257,30 @@ impl RouteMonitor {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_a_route_that_programs_use_leaves_its_network_uncaptured() {
+        for (rule, route, is_captured) in [
+            ("5270:\tfrom all lookup 52", "10.20.5.0/24 dev vpn0 table 52", false),
+            ("99:\tnot from all fwmark 0xca6c lookup 52", "10.20.5.0/24 dev vpn0 table 52", false),
+            ("99:\tfrom all to 10.20.0.0/16 lookup 52", "10.20.5.0/24 dev vpn0 table 52", false),
+            ("99:\tfrom all to 10.21.0.0/16 lookup 52", "10.20.5.0/24 dev vpn0 table 52", true),
+            ("99:\tfrom all fwmark 0x7 lookup 52", "10.20.5.0/24 dev vpn0 table 52", true),
+            ("99:\tfrom 10.9.0.2 lookup 52", "10.20.5.0/24 dev vpn0 table 52", true),
+            ("40000:\tfrom all lookup 52", "10.20.5.0/24 dev vpn0 table 52", true),
+            ("", "10.20.5.0/24 dev vpn0 table 52", true),
+            ("", "7 10.20.0.0/16 metric 4000", true),
+        ] {
+            let mut table = RouteTable::default();
+            table.add_lines(&format!("{rule}\n{route}\n"), Ipv4Addr::UNSPECIFIED.into());
+            let routes = table.plan_routes(Pool::default(), &["10.20.0.0/16".parse().unwrap()].into(), &[]);
+            assert_eq!(
+                routes.iter().any(|it| it.contains(&IpAddr::from([10, 20, 5, 7]))),
+                is_captured,
+                "{rule} {route}"
+            );
+        }
+    }
 
     #[test]
     fn gateways_excluded_addresses_and_narrower_local_networks_are_not_captured() {

@@ -10,7 +10,14 @@ use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
 use super::{names::is_synthetic, *};
 
-const OTHER_NAMES: [&str; 5] = ["www.example", "printer", "www.corp.example", "www.app.corp.example", "plant.example"];
+const OTHER_NAMES: [&str; 6] = [
+    "console.weir.hotel.example",
+    "www.example",
+    "printer",
+    "www.corp.example",
+    "www.app.corp.example",
+    "plant.example",
+];
 const SERVICE_NAMES: [&str; 3] = ["app.corp.example", "app.weir", "a.york.plant.example"];
 
 type QueryLog = Arc<Mutex<Vec<String>>>;
@@ -37,7 +44,7 @@ fn start_name_servers(client: &HostedNode, addresses: &[&str]) -> QueryLog {
 
 #[track_caller]
 fn assert_no_service_name(log: &QueryLog, layout: &str) {
-    let is_service = |name: &&String| SERVICE_NAMES.iter().chain(&["absent.weir"]).any(|it| name.starts_with(it));
+    let is_service = |name: &&String| SERVICE_NAMES.iter().any(|it| name.starts_with(it));
     assert_eq!(log.lock().unwrap().iter().find(is_service), None, "{layout}");
 }
 
@@ -83,7 +90,8 @@ fn random_resolv_conf_gives_other_names_the_same_answers() {
         wait_until(&format!("other names give {expected:?} with {text}"), || resolve_other_names(&client) == expected);
         assert_eq!(resolve_other_names(&client), expected, "{text}");
         assert!(SERVICE_NAMES.iter().all(|name| is_synthetic(resolve_name(&client, name))), "{text}");
-        assert_eq!(resolve_name(&client, "absent.weir"), None, "{text}");
+        // It has no IPv6 address, so the resolver goes on to the search domains.
+        client.create_host_command("getent").args(["hosts", SERVICE_NAMES[0], SERVICE_NAMES[1]]).output().unwrap();
         assert_no_service_name(&log, &text);
     }
     helper.send_signal(Signal::KILL);
@@ -146,16 +154,23 @@ fn failed_lookup_of_a_service_reaches_no_other_server() {
     let mut reply = [0; 512];
     socket.recv(&mut reply).unwrap();
     assert_eq!(reply[3] & 15, 2, "a name that may be new gets SERVFAIL during an outage");
+    assert_eq!(resolve_name(&client, "new.weir.hotel.example."), None);
+    assert!(!log.lock().unwrap().iter().any(|name| name.starts_with("new.weir")));
 }
 
 #[test]
-fn idle_helper_removes_its_lines_from_a_restored_copy() {
+fn idle_helper_serves_a_copy_of_the_file_and_removes_its_lines_from_a_restored_one() {
     require_lab!();
     let (_deployment, client) = start_site();
+    start_hotel_dns(&client);
     let (original, _helper) = (read_resolv_conf(&client), start_helper(&client));
     let copy = read_resolv_conf(&client);
     client.kill();
     wait_until("the file is as it was", || read_resolv_conf(&client) == original);
+    fs::write(client.directory().join("copy"), &copy).unwrap();
+    let script = "mount -t tmpfs tmpfs /etc; cp copy /etc/resolv.conf; getent ahosts www.example";
+    let output = read_output(client.create_host_command("unshare").args(["--mount", "sh", "-ec", script]));
+    assert!(output.starts_with("192.0.2.80"), "{output}");
     write_resolv_conf(&client, &copy);
     wait_until("the copy has no line of the helper", || read_resolv_conf(&client) == original);
 }
@@ -180,4 +195,20 @@ fn large_answer_is_truncated_only_if_weir_has_the_tcp_port() {
         drop(helper);
         wait_until("the client has no device", || client.read_metric("weir_client_tun_active") == 0.0);
     }
+}
+
+#[test]
+fn resolved_that_reads_resolv_conf_gets_no_query_back() {
+    require_lab!();
+    let (_deployment, client) = start_site();
+    let _bus = prepare_resolved(&client);
+    let settings = "[Resolve]\nFallbackDNS=\nLLMNR=no\nMulticastDNS=no\nCache=no\n";
+    client.host.run(|| fs::write("/run/systemd/resolved.conf.d/lab.conf", settings).unwrap());
+    write_resolv_conf(&client, b"nameserver 127.0.0.53\nnameserver 127.0.0.7\n");
+    let (_resolved, _log) = (start_resolved(&client), start_name_servers(&client, &["127.0.0.7"]));
+    let _helper = start_helper(&client);
+    // Now a loop has no other way out.
+    client.host.run_nftables("insert rule inet lab_firewall output ip daddr 127.119.101.55 drop").unwrap();
+    client.host.run_nftables("insert rule inet lab_firewall output ip daddr 127.0.0.7 meta skuid != 0 drop").unwrap();
+    assert_eq!(resolve_name(&client, "www.example"), Some([192, 0, 12, 7].into()));
 }

@@ -31,6 +31,18 @@ fn assert_no_leak(client: &HostedNode, history: &[String]) {
     assert!(rules.contains("packets 0 "), "{rules} after {history:#?}");
 }
 
+/// Waits until the helper's rules are the first, with the last priority that allows that.
+fn wait_for_rule_order(client: &HostedNode) {
+    wait_until("the helper's rules are directly before the others", || {
+        ["-4", "-6"].iter().all(|family| {
+            let rules = run_script(client, &format!("ip {family} rule"));
+            let (own, others): (Vec<_>, Vec<_>) = rules.lines().skip(1).partition(|it| it.contains("lookup 30565"));
+            let parse_priority = |line: &str| line.split(':').next().unwrap().parse::<u32>().unwrap();
+            !own.is_empty() && own.iter().all(|line| parse_priority(line) + 1 == parse_priority(others[0]))
+        })
+    });
+}
+
 fn start_echo_servers(host: &Host) {
     let listener = listen_on_all_addresses(host, 80);
     thread::spawn(move || {
@@ -127,12 +139,7 @@ fn open_connections_and_flows_stay_on_the_device_through_random_network_changes(
         history.push(change.clone());
         run_script(&client, &change);
         // A rule before the helper's applies until the helper has moved its own.
-        wait_until("the helper's rule is the first", || {
-            ["-4", "-6"].iter().all(|family| {
-                let rules = run_script(&client, &format!("ip {family} rule"));
-                rules.lines().nth(1).is_some_and(|line| line.contains("lookup 30565"))
-            })
-        });
+        wait_for_rule_order(&client);
         for step in 0..3 {
             sockets.iter_mut().for_each(|it| it.assert_echoes(round * 10 + step));
             assert_no_leak(&client, &history);
@@ -219,4 +226,17 @@ fn connection_to_a_new_broadcast_address_is_aborted() {
     run_script(&client, "ip address add 10.20.0.5/29 dev wan");
     assert_eq!(application.read(&mut [0]).unwrap_err().kind(), io::ErrorKind::ConnectionAborted);
     assert_reset(&mut service);
+}
+
+#[test]
+fn rules_of_two_other_programs_keep_their_order() {
+    require_lab!();
+    let (_deployment, client) = start_site();
+    let _helper = start_helper(&client);
+    for script in ["ip rule add priority 5270 lookup 52", "ip rule delete lookup 52", "ip rule add lookup 51"] {
+        run_script(&client, script);
+        wait_for_rule_order(&client);
+    }
+    let rules = run_script(&client, "ip rule add priority 5270 lookup 52; ip rule");
+    assert!(rules.find("lookup 52").unwrap() < rules.find("lookup 51").unwrap(), "{rules}");
 }

@@ -1,0 +1,15 @@
+# laptop2-8: lookups that are pending when the client stops fail (also laptop2-3)
+
+Status: fixed while the helper runs, and in its network namespace
+
+Found by a model tester.
+
+**How it showed.** Five of five pending lookups failed, and so did all lookups of a container with a copy of the file. The fix of laptop-7 introduced it.
+
+**Cause.** The helper's servers closed with the session, and the C library had no other.
+
+**Fix.** They run until the helper ends, which waits up to 4 s for pending queries.
+
+**Cost.** Still open: a copy of the file has no working server once the helper has ended, or in another network namespace. Leaving the computer's servers among the first three would bring back laptop-7's wrong answers.
+
+**Test.** `idle_helper_serves_a_copy_of_the_file_and_removes_its_lines_from_a_restored_one` in `networks::tun::resolvers`.
