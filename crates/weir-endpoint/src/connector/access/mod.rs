@@ -45,6 +45,7 @@ struct Queue {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Ending {
     Stop,
+    #[cfg(target_os = "linux")]
     Handover,
 }
 
@@ -116,6 +117,7 @@ impl AccessRecorder {
         let _ = tokio::time::timeout(UPLOAD_INTERVAL, self.upload_files(&mut Uploads::default())).await;
     }
 
+    #[cfg(target_os = "linux")]
     pub async fn close_spool(self: &Arc<Self>) {
         let _ = tokio::time::timeout(STOP_TIMEOUT, self.flush_queue(Some(Ending::Handover))).await;
     }
