@@ -55,8 +55,8 @@ stream and 4.5 s for a busy one.
 
 ## Results
 
-The simulator's seeds from 2000000000000 on combine isolated relays or a region with failed relays, replicas and outages. Of 3,000, none
-lost a stream. Two had not resumed 31 s after the outage ([partition-delay](bugs/partition-delay.md)).
+The simulator's seeds from 2000000000000 on combine isolated relays or a region with failed relays, replicas and outages. Of 7,000, none
+lost a stream. Seven had not resumed 10 s and 30 RTTs after the outage ([partition-delay](bugs/partition-delay.md)).
 
 ## What remains
 
