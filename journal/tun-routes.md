@@ -9,7 +9,7 @@ rejected from the kernel's behavior as a model recalls it, and not run.
 | The main table, with a low metric | *Read.* A longer prefix or an earlier rule still wins |
 | An own table, with a rule at priority 0 | *Read.* A rule that is added without a priority gets the one before the first. Behind a rule at 0 or 1, wg-quick's two rules both get 0, which reverses them and sends the local network into its tunnel |
 | An own table, with a rule that moves ahead of the others | Every service's packets take a new VPN until the helper has reacted |
-| **The table `local`** | Chosen. It precedes every rule, and the kernel removes the routes with the device. They have the scope `global`, so that the kernel does not look for a gateway on the device |
+| **The table `local`** | Chosen. It precedes every rule, and the kernel removes the routes with the device. They have the scope `global`, so that the kernel does not look for a gateway on the device. IPv6 has no such scope, and [uses a rule](bugs/laptop2-7.md) |
 
 Only the helper now withdraws a route. An open connection stays on the device by a rule for the device's source addresses. That
 rule does move, to the last priority before all others ([laptop2-5](bugs/laptop2-5.md)). It matters only for a connection whose subnet is no longer captured.

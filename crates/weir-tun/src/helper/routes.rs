@@ -1,7 +1,8 @@
 //! Reads the kernel's routing state, and plans the device's part of it.
 //!
-//! The routes of the pool and the subnets are in the table `local`, so no other route or rule outranks them and only the
-//! helper withdraws one. An open connection does not depend on them: a rule selects the device by its source address.
+//! The routes of the pool and the subnets are in the table `local`, or for IPv6 behind the first rules, so no other route
+//! outranks them and only the helper withdraws one. An open connection does not depend on them: a rule selects the device
+//! by its source address.
 
 use std::{
     collections::BTreeSet,
@@ -19,7 +20,7 @@ use super::{
     DEVICE_NAME,
     program::run_program,
     resolver::PLACEHOLDER_SERVER,
-    settings::{DEVICE_TABLE, LOCAL_TABLE, MAIN_TABLE, METRIC, Setting, UNREACHABLE_METRIC, parse_value},
+    settings::{DEVICE_TABLE, IPV6_TABLE, LOCAL_TABLE, MAIN_TABLE, METRIC, Setting, UNREACHABLE_METRIC, parse_value},
 };
 use crate::{Pool, device::watch_descriptor, pool::Side};
 
@@ -96,6 +97,12 @@ impl RouteTable {
         let parse_source = || Some(Setting::SourceRule { priority, source: parse_value(words, "from")? });
         match parse_value(words, "lookup") {
             Some(DEVICE_TABLE) => self.own_settings.extend(parse_source().or_else(parse_flow)),
+            Some(IPV6_TABLE) => {
+                // `ip` prints a name, a number or `ipproto-NUMBER`.
+                let is_tcp = parse_value::<String>(words, "ipproto").is_some_and(|it| it == "tcp" || it.ends_with('6'));
+                let protocol = if is_tcp { libc::IPPROTO_TCP } else { libc::IPPROTO_UDP };
+                self.own_settings.insert(Setting::ProtocolRule { priority, protocol });
+            }
             Some(LOCAL_TABLE) => {}
             table => {
                 self.other_rule_priorities.insert((any.is_ipv6(), priority));
@@ -175,10 +182,14 @@ impl RouteTable {
             ]);
         }
         let routes = self.plan_routes(pool, &request.subnets, &request.excluded_addresses);
-        settings.extend(routes.iter().map(|&subnet| {
+        for &subnet in &routes {
             let source = pool.get_address(Side::Application, subnet.addr().is_ipv6());
-            Setting::DeviceRoute { table: LOCAL_TABLE, subnet, source }
-        }));
+            let tables: &[_] = if source.is_ipv4() { &[LOCAL_TABLE] } else { &[IPV6_TABLE, MAIN_TABLE] };
+            settings.extend(tables.iter().map(|&table| Setting::DeviceRoute { table, subnet, source }));
+        }
+        let protocols = [libc::IPPROTO_TCP, libc::IPPROTO_UDP].into_iter().filter(|_| request.has_ipv6);
+        let priority = self.select_rule_priority(true);
+        settings.extend(protocols.map(|protocol| Setting::ProtocolRule { priority, protocol }));
         // They apply while the device is down, and between two clients.
         let pool_routes = self.plan_routes(pool, &BTreeSet::new(), &request.excluded_addresses);
         settings.extend(pool_routes.into_iter().map(|subnet| Setting::UnreachableRoute { table: MAIN_TABLE, subnet }));

@@ -21,6 +21,8 @@ pub const MAIN_TABLE: u32 = 254;
 pub const LOCAL_TABLE: u32 = 255;
 /// It sends every packet to the device, or refuses it.
 pub const DEVICE_TABLE: u32 = 30_565;
+/// It has the routes of the IPv6 subnets. In `LOCAL_TABLE`, the kernel would use them to find a new route's gateway.
+pub const IPV6_TABLE: u32 = DEVICE_TABLE + 1;
 
 /// The order is that in which they can be added.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -42,6 +44,11 @@ pub enum Setting {
         priority: u32,
         source: IpNet,
     },
+    /// Selects `IPV6_TABLE` for the packets of an IP protocol. The lookup of a gateway has none.
+    ProtocolRule {
+        priority: u32,
+        protocol: i32,
+    },
     /// Selects `DEVICE_TABLE` for the datagrams from `port` to `remote`.
     FlowRule {
         priority: u32,
@@ -54,6 +61,7 @@ impl Setting {
     fn is_ipv6(self) -> bool {
         match self {
             Self::Link => false,
+            Self::ProtocolRule { .. } => true,
             Self::Address(address) | Self::DeviceRoute { source: address, .. } => address.is_ipv6(),
             Self::UnreachableRoute { subnet, .. } | Self::SourceRule { source: subnet, .. } => subnet.addr().is_ipv6(),
             Self::FlowRule { remote, .. } => remote.is_ipv6(),
@@ -64,8 +72,8 @@ impl Setting {
     fn format_command(self, is_addition: bool) -> String {
         let (verb, rule_verb) = if is_addition { ("replace", "add") } else { ("delete", "delete") };
         // systemd-networkd deletes the rules of any other protocol.
-        let format_rule = |priority, selector| {
-            format!("rule {rule_verb} priority {priority} {selector} lookup {DEVICE_TABLE} protocol kernel\n")
+        let format_rule = |priority, table, selector| {
+            format!("rule {rule_verb} priority {priority} {selector} lookup {table} protocol kernel\n")
         };
         match self {
             Self::Link => format!("link set {DEVICE_NAME} mtu {MAX_PACKET_SIZE} txqueuelen {QUEUE_LENGTH} up\n"),
@@ -80,10 +88,15 @@ impl Setting {
             Self::DeviceRoute { table, subnet, source } => format!(
                 "route {verb} unicast {subnet} dev {DEVICE_NAME} src {source} table {table} metric {METRIC} scope global\n"
             ),
-            Self::SourceRule { priority, source } => format_rule(priority, format!("from {source}")),
-            Self::FlowRule { priority, port, remote } => {
-                format_rule(priority, format!("to {} ipproto 17 sport {port} dport {}", remote.ip(), remote.port()))
+            Self::SourceRule { priority, source } => format_rule(priority, DEVICE_TABLE, format!("from {source}")),
+            Self::ProtocolRule { priority, protocol } => {
+                format_rule(priority, IPV6_TABLE, format!("ipproto {protocol}"))
             }
+            Self::FlowRule { priority, port, remote } => format_rule(
+                priority,
+                DEVICE_TABLE,
+                format!("to {} ipproto 17 sport {port} dport {}", remote.ip(), remote.port()),
+            ),
         }
     }
 

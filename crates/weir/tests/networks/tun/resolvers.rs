@@ -212,3 +212,22 @@ fn resolved_that_reads_resolv_conf_gets_no_query_back() {
     client.host.run_nftables("insert rule inet lab_firewall output ip daddr 127.0.0.7 meta skuid != 0 drop").unwrap();
     assert_eq!(resolve_name(&client, "www.example"), Some([192, 0, 12, 7].into()));
 }
+
+mod known_issues {
+    use super::*;
+
+    /// The C library uses only the copy's first three servers, which are the helper's.
+    #[test]
+    #[should_panic(expected = "the copy resolves no name")]
+    fn copy_of_resolv_conf_works_after_the_helper_has_ended() {
+        assert!(!weir_lab::should_skip_test(), "skipped, as if the copy resolves no name");
+        let (_deployment, client) = start_site();
+        start_hotel_dns(&client);
+        let mut helper = start_helper(&client);
+        let copy = read_resolv_conf(&client);
+        helper.send_signal(Signal::TERM);
+        helper.0.wait().unwrap();
+        write_resolv_conf(&client, &copy);
+        assert!(resolve_name(&client, "www.example").is_some(), "the copy resolves no name");
+    }
+}

@@ -36,7 +36,7 @@ fn wait_for_rule_order(client: &HostedNode) {
     wait_until("the helper's rules are directly before the others", || {
         ["-4", "-6"].iter().all(|family| {
             let rules = run_script(client, &format!("ip {family} rule"));
-            let (own, others): (Vec<_>, Vec<_>) = rules.lines().skip(1).partition(|it| it.contains("lookup 30565"));
+            let (own, others): (Vec<_>, Vec<_>) = rules.lines().skip(1).partition(|it| it.contains("lookup 3056"));
             let parse_priority = |line: &str| line.split(':').next().unwrap().parse::<u32>().unwrap();
             !own.is_empty() && own.iter().all(|line| parse_priority(line) + 1 == parse_priority(others[0]))
         })
@@ -239,4 +239,22 @@ fn rules_of_two_other_programs_keep_their_order() {
     }
     let rules = run_script(&client, "ip rule add priority 5270 lookup 52; ip rule");
     assert!(rules.find("lookup 52").unwrap() < rules.find("lookup 51").unwrap(), "{rules}");
+}
+
+#[test]
+fn another_vpn_finds_its_ipv6_gateway_and_takes_no_service() {
+    require_lab!();
+    let (deployment, client) = start_site();
+    start_echo_servers(&deployment.connector.host);
+    let mut helper = start_helper(&client);
+    count_leaks(&client);
+    helper.send_signal(Signal::STOP);
+    let script = "ip address add fd20::7:2/112 dev wan nodad; ip -6 route add default via fd20::7:1 table 52
+                  ip -6 rule add priority 52 to fd00::/8 lookup 52; ip -6 route show table 52";
+    let routes = run_script(&client, script);
+    assert!(routes.contains("dev wan"), "{routes}");
+    helper.send_signal(Signal::CONT);
+    wait_for_rule_order(&client);
+    Sockets::open(&client, "fd20::1").assert_echoes(0);
+    assert_no_leak(&client, &[]);
 }
