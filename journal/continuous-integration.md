@@ -73,7 +73,7 @@ No whole run was made there. By the sums above, one test per CPU and one scenari
 
 The column for 9119623e is that commit with the day's first fixes, none of which touch rates. Each limit is about the 99th percentile of a binomial count at the mean of both columns. A limit may only fall.
 
-Two more were converted later. Data leaves two intermittent paths within 5 s in all eight rounds: 33 of 180 seeds failed before a connector's silent links were kept, and 25 after, so 8 of 24 may. Twenty downloads behind one router have 0 to 36 interruptions by seed, so the limit is on the mean of 16.
+Two more were converted later. Data leaves two intermittent paths within 5 s in all eight rounds: 33 of 180 seeds failed before a connector's silent links were kept, and 25 after, which is about 2% of the rounds. The test allows 8 of 192, and no end may stop reading for 5 s. Twenty downloads behind one router have 0 to 36 interruptions by seed, so the limit is on the mean of 16.
 
 The classes of known delays have limits too, over 1,200 random seeds and 64 that once failed. They had 15, 19 and 12 runs, and their limits are 19, 24 and 15. Exact sets of failing seeds had been pinned again in nine commits, once for one byte of gossip.
 

@@ -29,3 +29,7 @@ False interruptions per client in 120 s on real processes, and the share of time
 | 1 Mbit/s, 0.9 s, 3% loss, a download through Weir | 0 | 0.5 (0%) |
 
 No stream was lost. The longest keystrokes took 5.3, 8.6, 12.3 and 8.3 s before, and 5.7, 8.8, 15.2 and 4.4 s after.
+
+`scenarios/shared-queue.toml`, with 600 clients behind a queue of 5 s, had 10,000 to 26,000 interruptions in two runs of a test build, against 4,600 with an
+earlier release build, and missed its final p99 in one. The deadline is the likely cause: a link that stays that slow is reported every 4 s, and repeated
+pings keep their full rate in the queue. Not tried: one ping at a time while the last round trip took over 3 s.

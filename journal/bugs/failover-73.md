@@ -21,7 +21,7 @@ the order of alternatives, bypasses and their paths use this verdict. A queue th
 **Failed attempts.** Bypasses for slowness alone made 400 sessions behind a full site link overflow the relays. Ranking late circuits above penalties during every outage
 lost streams after successive crashes. Dialing a third entry at the first bypass gained nothing.
 
-**Test.** `failure::degraded::data_usually_leaves_two_intermittent_paths_within_5_seconds`. Of its rounds, 12 of 240 took about 5 s or longer before the fix, and none of 1,200 after it; the longest took 3.9 s.
+**Test.** `failure::degraded::data_usually_leaves_two_intermittent_paths_within_5_seconds`. Of its rounds, 12 of 240 took about 5 s or longer before the fix, and none of 1,200 after it; the longest took 3.9 s. About 2% are late again, for a cause that has not been traced: 4 of the test's 192 rounds.
 Paths are still chosen by inference, so this is no bound.
 
 **Rerun.** 14 of 16 runs of `double_degradations` passed, as did 4 of 4 of `cut_connections` and 2 of 4 of `degraded_relays`. One failure is [failover-95](failover-95.md).

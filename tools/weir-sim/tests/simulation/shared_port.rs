@@ -149,7 +149,8 @@ fn downloads_behind_one_router_use_most_of_its_rate() -> TestResult {
     // Each client whose first flight keeps it silent counts four times. One seed has anything from 0 to 36.
     let interruption_count: usize = runs.iter().map(|shares| shares.interruption_count).sum();
     let goodput = runs.iter().map(|shares| shares.goodput).sum::<f64>() / runs.len() as f64;
-    assert!(interruption_count <= 10 * runs.len() && goodput > 0.65, "{runs:?}");
+    assert!(runs.iter().all(|shares| shares.goodput > 0.4), "{runs:?}");
+    assert!(interruption_count <= 8 * runs.len() && goodput > 0.65, "{runs:?}");
     Ok(())
 }
 

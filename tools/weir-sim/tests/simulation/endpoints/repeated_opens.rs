@@ -64,17 +64,22 @@ fn opens_without_data_reach_a_replica_whenever_their_connector_fails() -> TestRe
 
 #[test]
 fn a_connector_releases_withdrawn_opens_after_a_long_outage() -> TestResult {
-    let (mut simulation, connector, _) = start_opens(2, AccessLink::BROADBAND, false, 1)?;
-    simulation.run_until_closed(seconds(10))?;
-    let plan = StreamPlan::new(get_first_host(&simulation, Role::Client), 0, Source::Bytes(100), Source::Bytes(100));
-    let handle = simulation.add_stream(plan);
-    simulation.inject_fault(Fault::Cut(connector, Direction::Outbound))?;
-    // The withdrawal would reach a connector that still hears.
-    simulation.schedule_fault(millis(200), Fault::Cut(connector, Direction::Inbound));
-    assert_opens_succeed(&mut simulation, &[handle], seconds(120), "at the replica")?;
-    assert_eq!(simulation.get_connector(connector).unwrap().count_open_streams(), 1);
-    simulation.inject_fault(Fault::Recover(connector))?;
-    run_until(&mut simulation, seconds(90), |it| it.get_connector(connector).unwrap().count_open_streams() == 0)?;
+    for is_inbound_cut in [false, true] {
+        let (mut simulation, connector, _) = start_opens(2, AccessLink::BROADBAND, false, 1)?;
+        simulation.run_until_closed(seconds(10))?;
+        let plan =
+            StreamPlan::new(get_first_host(&simulation, Role::Client), 0, Source::Bytes(100), Source::Bytes(100));
+        let handle = simulation.add_stream(plan);
+        simulation.inject_fault(Fault::Cut(connector, Direction::Outbound))?;
+        // The withdrawal reaches a connector that still hears.
+        if is_inbound_cut {
+            simulation.schedule_fault(millis(200), Fault::Cut(connector, Direction::Inbound));
+        }
+        assert_opens_succeed(&mut simulation, &[handle], seconds(120), "at the replica")?;
+        assert_eq!(simulation.get_connector(connector).unwrap().count_open_streams(), usize::from(is_inbound_cut));
+        simulation.inject_fault(Fault::Recover(connector))?;
+        run_until(&mut simulation, seconds(90), |it| it.get_connector(connector).unwrap().count_open_streams() == 0)?;
+    }
     Ok(())
 }
 

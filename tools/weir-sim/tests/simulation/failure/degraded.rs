@@ -279,6 +279,8 @@ fn measure_successive_pauses(
                 }
             }
         }
+        let longest_wait = progress.iter().map(|&(_, read_at)| simulation.now() - read_at).max();
+        assert!(longest_wait < Some(seconds(5)), "an end has read nothing for {longest_wait:?}: {description}");
         relays.into_iter().try_for_each(|relay| simulation.inject_fault(Fault::Recover(relay)))?;
         pauses.push((pause, description));
     }
@@ -299,10 +301,11 @@ fn data_leaves_a_silent_connection_within_2_seconds_after_many_moves() -> TestRe
 }
 
 /// Late replies keep ending the suspicion of both subflows, and earlier rounds have left penalties on healthy relays.
-/// About one seed in six has a late round among its eight.
+/// An open bug makes about 2% of the rounds late.
 #[test]
-fn data_usually_leaves_two_intermittent_paths_within_5_seconds() {
-    assert_failure_count(0..24, 8, "round", |seed| {
+fn data_usually_leaves_two_intermittent_paths_within_5_seconds() -> TestResult {
+    let mut late_rounds = Vec::new();
+    for seed in 0..24 {
         let pauses = measure_successive_pauses(seed, |rng, paths| {
             let mut relays = paths.map(|path| path[rng.random_range(0..3)]).to_vec();
             relays.dedup();
@@ -310,9 +313,12 @@ fn data_usually_leaves_two_intermittent_paths_within_5_seconds() {
             indexes.rotate_left(rng.random_range(0..2));
             relays.into_iter().zip(indexes.map(|index| FAULTS[index])).collect()
         })?;
-        pauses.iter().for_each(|(pause, description)| assert!(*pause < seconds(5), "{pause:?}: {description}"));
-        Ok(())
-    });
+        let late: Vec<_> = pauses.into_iter().filter(|(pause, _)| *pause >= seconds(5)).collect();
+        assert!(late.len() <= 2, "{late:?}");
+        late_rounds.extend(late);
+    }
+    assert!(late_rounds.len() <= 8, "{} of 192 rounds were late: {late_rounds:?}", late_rounds.len());
+    Ok(())
 }
 
 #[test]

@@ -1,6 +1,9 @@
 //! Promises that do not hold yet.
 
+use std::time::Duration;
+
 use weir_directory::Role;
+use weir_proto::endpoint::ReportKind;
 use weir_sim::{Expectation, Failure, LinkConfig, LinkLocation, Simulation, StreamPlan};
 
 use crate::support::*;
@@ -19,11 +22,11 @@ fn start_policer_during_download(seed: u64, expectation: Expectation) -> Result<
     Ok(simulation)
 }
 
-/// Every seed fails: a pong takes over 3 s, so the link cannot be told from a failed one within the report's deadline.
+/// Nearly every seed fails: a pong takes over 3 s, so the link cannot be told from a failed one within the report's deadline.
 #[test]
 #[should_panic(expected = "no fault touched")]
 fn a_policer_that_starts_during_a_download_interrupts_no_stream() {
-    (0..48).for_each(|seed| _ = start_policer_during_download(seed, Expectation::Availability).unwrap());
+    start_policer_during_download(0, Expectation::Availability).unwrap();
 }
 
 #[test]
@@ -32,6 +35,11 @@ fn the_interruptions_behind_a_policer_lose_no_stream() -> TestResult {
         let mut simulation = start_policer_during_download(seed, Expectation::Safety)?;
         run_until(&mut simulation, seconds(60), |it| it.streams()[0].is_complete())?;
         assert!(simulation.streams()[1].ends().all(|end| !end.is_closed()), "seed {seed}");
+        let keystrokes = &simulation.streams()[0];
+        let interruption_count = count_reports(keystrokes.client.as_ref().unwrap(), ReportKind::Interrupted);
+        let longest = Duration::from_micros(keystrokes.latency_micros.max());
+        assert!(interruption_count <= 12, "seed {seed}: {interruption_count} interruptions");
+        assert!(longest < seconds(10), "seed {seed}: a keystroke took {longest:?}");
     }
     Ok(())
 }
