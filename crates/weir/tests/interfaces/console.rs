@@ -242,7 +242,7 @@ fn searches_find_every_match_and_refuse_an_unknown_name() {
     }
     browser.open_page(&format!("{home}people/client-0"), "client-0");
     let text = browser.follow_link("All changes", "Audit log");
-    assert!(text.contains("invite") && !text.contains("client-01"), "{text}");
+    assert!(text.contains("enroll") && !text.contains("client-01"), "{text}");
 
     let rows: Value = fixture.network.run_admin(&["access", "--user", "client-0", "--json"]).parse().unwrap();
     let stream = rows.as_array().unwrap().iter().find(|row| row["outcome"] == "open").unwrap();
@@ -268,7 +268,7 @@ fn stale_tab_revokes_a_device_and_logs_out() {
     assert!(text.contains("no other enrolled device"), "{text}");
     fixture.network.run_admin(&["revoke", "client-0", "--device", "default"]);
     browser.follow_link("Revoke", "client-0");
-    browser.open_page(&url, "Not Found");
+    browser.open_page(&url, "Not found");
 
     let read_cookie = |browser: &mut Browser| browser.call_method("Network.getCookies", json!({}))["cookies"].take();
     let (cookies, key) = (read_cookie(&mut browser), browser.evaluate_text("document.forms[1].form_key.value"));
