@@ -33,3 +33,9 @@ No stream was lost. The longest keystrokes took 5.3, 8.6, 12.3 and 8.3 s before,
 `scenarios/shared-queue.toml`, with 600 clients behind a queue of 5 s, had 10,000 to 26,000 interruptions in two runs of a test build, against 4,600 with an
 earlier release build, and missed its final p99 in one. The deadline is the likely cause: a link that stays that slow is reported every 4 s, and repeated
 pings keep their full rate in the queue. Not tried: one ping at a time while the last round trip took over 3 s.
+
+## Still open
+
+Of 6,000 fresh simulator seeds none lost a stream, and two had a delay outside the known bounds. In 777002912 a relay's interactive connections are dropped,
+and its neighbor closes their link only after 9.4 s, since links between relays have no deadline. 777000022 is a degraded relay among three.
+Neither was run on earlier code.
