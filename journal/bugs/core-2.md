@@ -8,6 +8,14 @@ Found by a model tester on real processes, as the open part of [stale-overload](
 
 **Fix.** A queue explains a link's silence for six of the last round trips, and at most 30 s. An overload ends when it explains that of no link. Dials wait only beside a link that still delivers and that the client may stay on, and builds only beside a circuit on such a link. The exception for refused dials is deleted.
 
-**Cost.** A link that a true queue silences for longer gets the dials of an outage again.
+**Cost.** A link that a true queue silences for longer gets the dials of an outage again. `scenarios/shared-queue.toml` at half its size and rates, two runs each on a busy machine:
+
+| Build | Failed opens | Interruptions | Hops built | Keystroke p99 at the end |
+|---|---|---|---|---|
+| 9119623e, optimized | 9, 14 | 4,441, 6,412 | 5,669, 5,850 | 14, 22 s |
+| Test build with the report's deadline, and this bound switched off | 20, 30 | 11,103, 12,370 | 5,303, 5,908 | 12, 21 s |
+| The same with this bound | 39, 55 | 11,149, 12,428 | 5,395, 6,330 | 10, 20 s |
+
+No build recovers in time at that size. At full size, 9119623e did in both runs, and the test build in one of two. In the other its load generator was 6 s late.
 
 **Test.** `stability::a_queue_before_all_links_delays_no_recovery_from_their_failure` in the simulator.
