@@ -82,6 +82,7 @@ Each entry is one design decision: the problem, every option with its numbers, a
 
 - [The controller](controller.md)
 - [The controllers' log](control-log.md)
+- [A relay's copy of the log](log-copies.md)
 - [Enrollments at 400,000 devices](enrollment-rate.md)
 - [Single sign-on](single-sign-on.md)
 - [SCIM](scim.md)

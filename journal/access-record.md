@@ -33,3 +33,19 @@ Filling 10 million rows took 933 s on SQLite and 403 s on PostgreSQL, on a busy 
 | **A user may fill as much as is still free** | Chosen. One user gets half of the spool, and N get N/(N+1). Nothing is counted below a sixteenth of the limit |
 
 The dropped entries get their sequence numbers once in 20 s, and `complete_until` waits at the first of them. Numbering them at each flush would give four files and four gap rows a second.
+
+## Coverage
+
+A query could say that nobody had reached a service, because gaps came only from processes that the controller knew ([site-4](bugs/site-4.md)). A gap is now any time between a connector's enrollment and its removal that no batch covers. That needs one more fact: that nothing ran between two processes.
+
+| Option | Result |
+|---|---|
+| Every time between two processes is a gap | Each restart marks every export |
+| A batch names the previous process | A process on a full disk cannot record itself, so the next names the wrong one |
+| **A clean stop saves its time, and a start empties that file** | Chosen. Emptying works on a full disk. A process that can write nothing still announces itself from memory |
+
+The time travels in the URL's query and in the spool file's name, so that version 0.3.0 accepts the request and reads the file.
+
+## Periods
+
+A period has the streams that were open in it ([console-3](bugs/console-3.md)). An index on every end would cost a fourth index entry for each row, and reading all earlier starts would scan the table. A partial index holds only open streams and those of 10 s or more. The shorter ones are found among the starts of the 10 s before the period.

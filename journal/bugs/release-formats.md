@@ -12,7 +12,7 @@ Status: fixed
 | `held_groups` within two requests, and the packed update | No laptop renews or fetches | Removed |
 | The load mark `0x60`, and a new meaning of `0x50` | An overloaded node's runs close its links. Found by reading | `0x50` is unchanged, and `0x60` needs a capability of the link |
 | Repeated paced records | A lossy link closes. Found by reading | They need a capability of the link |
-| A checksum in the spool | Undelivered access records are discarded | See the spool's own entry |
+| A checksum in the spool | Undelivered access records are discarded | See [operator-2](operator-2.md) |
 
 **Cost.** Each link carries one more frame of six bytes. Laptops hold every service again.
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use weir_directory::{Directory, Endorsement, Identity, Scope, Signed, UnixSeconds};
+use weir_directory::{Directory, DirectoryError, Endorsement, Identity, Scope, Signed, UnixSeconds};
 use weir_transport::Dialer;
 
 use crate::{
@@ -30,12 +30,17 @@ pub async fn fetch_directory(
 ) -> Result<Fetched, Error> {
     // The route and the distance to a controller say nothing about those to the relays.
     let dialer = dialer.fork_history();
-    let request = FetchRequest { held_version: current.version(), condition };
-    let client = Client::for_node(&dialer, identity, Some(current));
-    let (FetchReply { update, unix_time, check_interval }, _) =
-        client.send_observed_request(FETCH_PATH, &request, FETCH_TIMEOUT, record_progress).await?;
-    let apply_update = |update: Box<_>| Directory::apply_update(Some(current), &identity.chain, Scope::Public, *update);
-    Ok(Fetched { directory: update.map(apply_update).transpose()?, unix_time, check_interval })
+    let (client, mut held_version) = (Client::for_node(&dialer, identity, Some(current)), current.version());
+    loop {
+        let request = FetchRequest { held_version, condition };
+        let (FetchReply { update, unix_time, check_interval }, _) =
+            client.send_observed_request(FETCH_PATH, &request, FETCH_TIMEOUT, record_progress).await?;
+        match update.map(|it| Directory::apply_update(Some(current), &identity.chain, Scope::Public, *it)).transpose() {
+            // A restoration has lost `current`, so no delta leads from it.
+            Err(DirectoryError::HashMismatch) if held_version > 0 => held_version = 0,
+            directory => return Ok(Fetched { directory: directory?, unix_time, check_interval }),
+        }
+    }
 }
 
 pub async fn fetch_endorsement(

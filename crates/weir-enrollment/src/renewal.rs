@@ -256,6 +256,8 @@ fn save_identity_files(renewal: Renewal) -> Result<Identity, Error> {
             Ok(directory) => state_directory.save_directory(&directory)?,
             Err(DirectoryError::NotNewer { .. }) => {}
             Err(error) if cached.is_none() => return Err(error.into()),
+            // A restoration has lost the cached directory. The client asks for a whole one when it next needs any.
+            Err(DirectoryError::HashMismatch) => {}
             Err(error) => tracing::warn!(event = "directory_refused", %error),
         }
     }

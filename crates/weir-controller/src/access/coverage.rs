@@ -49,6 +49,8 @@ struct History {
     sources: Vec<Source>,
     periods: Vec<EnrollmentPeriod>,
     gaps: Vec<Gap>,
+    /// A restoration may have lost the processes before the first.
+    is_restored: bool,
 }
 
 impl History {
@@ -66,7 +68,9 @@ impl History {
                     self.add_gap(Some(start), end.max(start), "connector_crashed");
                 }
                 Some(previous) if previous.has_handed_over(source) || previous.complete_until >= end => {}
-                previous if is_reported => self.add_gap(previous.map(|it| it.complete_until), end, "entries_lost"),
+                previous if is_reported || (previous.is_none() && self.is_restored) => {
+                    self.add_gap(previous.map(|it| it.complete_until), end, "entries_lost")
+                }
                 _ => {}
             }
         }
@@ -141,7 +145,6 @@ impl Histories {
         for (name, periods) in &snapshot.connector_periods {
             histories.entry(name.to_string()).or_default().periods.clone_from(periods);
         }
-        histories.values_mut().for_each(|history| history.add_uncovered_periods(now));
         for row in sqlx::query("SELECT * FROM access_gaps").fetch_all(connection).await? {
             let connector: String = row.try_get("connector")?;
             let gap = Gap {
@@ -152,7 +155,14 @@ impl Histories {
             };
             histories.entry(connector).or_default().gaps.push(gap);
         }
-        histories.values_mut().for_each(|history| history.gaps.sort_by_key(|gap| gap.end));
+        for history in histories.values_mut() {
+            history.is_restored = history.sources.first().is_some_and(|first| {
+                first.started_at / 1000 <= snapshot.marks.restored_at
+                    || history.gaps.iter().any(|gap| gap.start <= first.started_at)
+            });
+            history.add_uncovered_periods(now);
+            history.gaps.sort_by_key(|gap| gap.end);
+        }
         Ok(Self(histories))
     }
 

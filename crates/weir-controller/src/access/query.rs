@@ -18,9 +18,10 @@ use crate::{
 /// Of one reply.
 pub const MAX_ROW_COUNT: u32 = 1_000_000;
 /// These three are as in the index `access_records_by_end`.
-const LONG_DURATION_MS: u64 = 10_000;
-const IS_LONG: &str = "(outcome = 'open' OR duration_ms >= 10000)";
-const LATEST_END: &str = "(CASE WHEN outcome = 'open' THEN 140737488355328 ELSE started_at + duration_ms END)";
+pub(super) const LONG_DURATION_MS: u64 = 10_000;
+pub(super) const IS_LONG: &str = "(outcome = 'open' OR duration_ms >= 10000)";
+pub(super) const LATEST_END: &str =
+    "(CASE WHEN outcome = 'open' THEN 140737488355328 ELSE started_at + duration_ms END)";
 const MAX_SUGGESTION_COUNT: usize = 10;
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -64,7 +65,10 @@ impl Controller {
             let message = format!("the limit is {}; expected 1 to {MAX_ROW_COUNT}", filter.limit);
             return Err(refuse_input(None, message).into());
         }
-        filter.min_start = filter.min_start.max(self.get_retention_start());
+        // Few streams precede the retention period, so one scan from the start finds them.
+        let (retention_start, since) = (self.get_retention_start(), filter.since);
+        filter.since = since.max(retention_start);
+        let scan_start = if since > retention_start { since } else { 0 };
         let _query_slot = self.access.query_slots.acquire().await;
         let (mut connection, snapshot) = (self.access.acquire_connection(&self.database).await?, self.get_snapshot());
         if let Some(message) =
@@ -72,7 +76,8 @@ impl Controller {
         {
             return Err(refuse_input(None, message).into());
         }
-        let (rows, is_truncated) = self.access.track_failure(load_rows(&mut connection, &snapshot, filter).await)?;
+        let (rows, is_truncated) =
+            self.access.track_failure(load_rows(&mut connection, &snapshot, filter, scan_start).await)?;
         let rows = tokio::task::spawn_blocking(move || insert_device_names(rows, &snapshot));
         Ok((rows.await.expect("a lookup does not panic"), is_truncated))
     }
@@ -123,20 +128,22 @@ async fn find_unknown_name(
     Ok(None)
 }
 
+/// `scan_start` divides the streams by their starts: the later ones are read in order, and the earlier ones by their ends.
 async fn load_rows(
     connection: &mut AnyConnection,
     snapshot: &Snapshot,
     filter: AccessFilter,
+    scan_start: UnixMilliseconds,
 ) -> Result<(Vec<AccessRow>, bool), Error> {
     let histories = Arc::new(Histories::load(connection, snapshot, get_unix_milliseconds()).await?);
     let (limit, until) = (filter.limit as usize, filter.until.unwrap_or(u64::MAX));
     let selection = Selection { filter: &filter, histories: &histories };
-    let long_until = filter.since.saturating_sub(LONG_DURATION_MS).max(filter.min_start);
+    let long_until = scan_start.saturating_sub(LONG_DURATION_MS).max(filter.min_start);
     let mut rows =
-        selection.load_streams(connection, filter.since.max(filter.min_start)..until, false, limit + 1).await?;
+        selection.load_streams(connection, scan_start.max(filter.min_start)..until, false, limit + 1).await?;
     // Those that started earlier may have no recorded end, so the database cannot tell how many are in the period.
     for (starts, is_long) in
-        [(long_until..filter.since.min(until), false), (filter.min_start..long_until.min(until), true)]
+        [(long_until..scan_start.min(until), false), (filter.min_start..long_until.min(until), true)]
     {
         if rows.len() <= limit && !starts.is_empty() {
             rows.extend(selection.load_streams(connection, starts, is_long, i32::MAX as usize).await?);

@@ -2,19 +2,24 @@
 
 use std::{convert::Infallible, time::Duration};
 
+use sqlx::{AssertSqlSafe, Row};
 use weir_directory::access::UnixMilliseconds;
 
-use super::{get_unix_milliseconds, to_column};
+use super::{
+    coverage::Histories,
+    get_unix_milliseconds,
+    query::{IS_LONG, LATEST_END, LONG_DURATION_MS},
+    to_column,
+};
 use crate::{controller::Controller, database::get_unsigned, error::Error};
 
 /// Between two sweeps, unless a tenth of `access_retention` is shorter.
 const MAX_SWEEP_INTERVAL: Duration = Duration::from_secs(600);
-/// Each statement holds the write lock, so it deletes only about this many rows.
-const DELETE_OLDEST: &str = "DELETE FROM access_records WHERE started_at < $1 AND started_at <= COALESCE(\
-    (SELECT started_at FROM access_records ORDER BY started_at LIMIT 1 OFFSET 10000), $1)";
 const DELETE_EXPIRED: [&str; 4] = [
     "DELETE FROM access_gaps WHERE ended_at < $1",
-    "DELETE FROM access_sources WHERE complete_until < $1",
+    // The processes after that of an open stream tell when it has ended.
+    "DELETE FROM access_sources WHERE complete_until < $1 \
+     AND connector NOT IN (SELECT connector FROM access_records WHERE started_at < $1 AND outcome = 'open')",
     "DELETE FROM access_coverage WHERE covered_since < $1 \
      AND (connector, process) NOT IN (SELECT connector, process FROM access_sources)",
     "DELETE FROM client_reports WHERE recorded_at < $1",
@@ -44,22 +49,53 @@ impl Controller {
         };
         let excess_before =
             newest_excess.map_or(Ok(0), |row| get_unsigned(&row, "started_at").map(|it| it as i64 + 1))?;
+        // A long stream stays for as long as its end would.
+        let is_old = format!("started_at < $1 AND NOT ({IS_LONG} AND {LATEST_END} + 0 >= $1)");
         if excess_before > expired_before {
-            let statement = "INSERT INTO access_gaps VALUES ('', 0, 0, 0, 0, $1) \
-                ON CONFLICT (connector, process, first_sequence) DO UPDATE SET ended_at = $1 WHERE access_gaps.ended_at < $1";
-            self.execute_write(statement, excess_before).await?;
+            let statement = format!(
+                "INSERT INTO access_gaps SELECT '', 0, 0, 0, 0, COALESCE(MAX(started_at + duration_ms), $1) \
+                 FROM access_records WHERE started_at >= $1 - {LONG_DURATION_MS} AND started_at + duration_ms >= $1 \
+                 AND {is_old} ON CONFLICT (connector, process, first_sequence) \
+                 DO UPDATE SET ended_at = excluded.ended_at WHERE access_gaps.ended_at < excluded.ended_at"
+            );
+            self.execute_write(&statement, excess_before).await?;
         }
-        while self.execute_write(DELETE_OLDEST, expired_before.max(excess_before)).await? > 0 {}
+        // Each statement holds the write lock, so it deletes only about 10,000 rows.
+        let statement = format!(
+            "DELETE FROM access_records WHERE {is_old} AND started_at <= COALESCE(\
+             (SELECT started_at FROM access_records WHERE {is_old} ORDER BY started_at LIMIT 1 OFFSET 10000), $1)"
+        );
+        let deleted_before = expired_before.max(excess_before);
+        while self.execute_write(&statement, deleted_before).await? > 0 {}
+        self.delete_ended_openings(deleted_before).await?;
         for statement in DELETE_EXPIRED {
             self.execute_write(statement, expired_before).await?;
         }
         Ok(())
     }
 
-    /// Returns the number of rows that `statement` has changed.
-    async fn execute_write(&self, statement: &'static str, time: i64) -> Result<u64, Error> {
+    /// Deletes the streams without a recorded end that cannot have lasted until `time`.
+    async fn delete_ended_openings(&self, time: i64) -> Result<(), Error> {
         let _write_lock = self.access.write_lock.lock().await;
         let mut connection = self.access.acquire_connection(&self.database).await?;
-        Ok(sqlx::query(statement).bind(time).execute(&mut *connection).await?.rows_affected())
+        let histories = Histories::load(&mut connection, &self.get_snapshot(), get_unix_milliseconds()).await?;
+        let statement =
+            "SELECT DISTINCT connector, process FROM access_records WHERE started_at < $1 AND outcome = 'open'";
+        for row in sqlx::query(statement).bind(time).fetch_all(&mut *connection).await? {
+            let (connector, process): (String, i64) = (row.try_get("connector")?, row.try_get("process")?);
+            if histories.find_latest_end(&connector, process as u64) < time as u64 {
+                let statement = "DELETE FROM access_records \
+                                 WHERE started_at < $1 AND outcome = 'open' AND connector = $2 AND process = $3";
+                sqlx::query(statement).bind(time).bind(connector).bind(process).execute(&mut *connection).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the number of rows that `statement` has changed.
+    async fn execute_write(&self, statement: &str, time: i64) -> Result<u64, Error> {
+        let _write_lock = self.access.write_lock.lock().await;
+        let mut connection = self.access.acquire_connection(&self.database).await?;
+        Ok(sqlx::query(AssertSqlSafe(statement)).bind(time).execute(&mut *connection).await?.rows_affected())
     }
 }

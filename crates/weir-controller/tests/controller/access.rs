@@ -226,6 +226,38 @@ async fn process_that_started_with_a_fast_clock_hides_no_later_one() {
     assert_eq!(list_outcomes(&network, "").await, ["open null"]);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn sweep_keeps_an_open_stream_and_deletes_it_after_a_crash() {
+    let network = Network::start_with(1, limit_rows).await;
+    let mut process = Process::start(&network).await;
+    let mut entries = vec![process.create_stream(1, "bo", "ssh", false)];
+    entries.extend((7200..7204).map(|index| process.create_stream(index, "ada", "ssh", true)));
+    process.send_batch(&process.create_batch(0, entries)).await.unwrap();
+    let expected = ["gap record_limit", "open null", "closed 7202", "closed 7203"];
+    wait_until("the oldest ended rows are deleted", async || list_outcomes(&network, "").await == expected).await;
+
+    process.started_at_ms += 7_201_000;
+    let entries = (10..13).map(|index| process.create_stream(index, "ada", "ssh", true)).collect();
+    process.send_batch(&process.create_batch(0, entries)).await.unwrap();
+    let is_deleted = async || network.run_admin("access --user bo").await.is_err();
+    wait_until("the stream of the crashed process is deleted", is_deleted).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restoration_leaves_a_gap_before_a_process_of_version_0_3_0() {
+    let mut network = Network::start().await;
+    let mut relay = network.add_node("relay-0").await;
+    let mut process = Process::start(&network).await;
+    process.started_at_ms = (get_unix_seconds() + 2) * 1000;
+    crate::merge::restore_and_recover(&mut network, &mut relay, None).await;
+    process.send_batch(&process.create_batch(5, Vec::new())).await.unwrap();
+    let rows = network.query_admin("access").await;
+    assert!(
+        rows[0]["outcome"] == "gap" && rows[0]["started_at_ms"].as_u64().unwrap() < process.started_at_ms,
+        "{rows}"
+    );
+}
+
 fn limit_rows(config: &mut weir_controller::ControllerConfig) {
     (config.access_retention, config.max_access_records) = (Duration::from_secs(2), NonZeroU64::new(2).unwrap());
 }

@@ -154,6 +154,23 @@ async fn client_whose_directory_has_expired_gets_one_from_a_controller() {
 }
 
 #[tokio::test]
+async fn client_whose_directory_a_restoration_has_lost_fetches_a_whole_one() {
+    let mut network = Network::start().await;
+    let mut ada = network.add_node("ada").await;
+    network.run_admin("backup @backup").await.unwrap();
+    network.apply_topology(&format!("{TOPOLOGY}[[service]]\nname = 'wiki'\nsite = 'york'\nport = 80\n")).await.unwrap();
+    let fetch = async |node: &Node| {
+        let dialer = create_dialer();
+        let fetched = fetch_directory(&dialer, &node.identity, &node.directory, FetchCondition::Always, &|| ()).await;
+        fetched.unwrap().directory.unwrap()
+    };
+    ada.directory = fetch(&ada).await;
+    network.restore_disk(Some("backup")).await;
+    network.run_admin("skip-catch-up").await.unwrap();
+    assert!(fetch(&ada).await.contents().services.get("wiki").is_none());
+}
+
+#[tokio::test]
 async fn client_fetches_an_update_only_under_its_condition() {
     let network = Network::start().await;
     let (_, ada, dialer) = (network.add_node("york-0").await, network.add_node("ada").await, create_dialer());

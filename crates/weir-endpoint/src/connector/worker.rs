@@ -185,6 +185,7 @@ impl SessionSockets {
         };
         attachment.socket.visit_socket(|_| targets.record_health(&service, true));
         attachment.socket.get_addresses().inspect(|it| targets.watch_address(now, session, key, it.peer));
+        attachment.socket.get_framing_sizes().into_iter().for_each(|sizes| session.set_framing_sizes(key, sizes));
         session.accept_stream(now, key);
         let Some(mut report) = session.engine().describe_stream(now, key) else { return };
         self.pump.attach(context, key, Attachment { rate_limited_service: Some(service), ..attachment }, thread_index);

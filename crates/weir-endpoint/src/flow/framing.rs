@@ -2,7 +2,7 @@
 
 /// No datagram is this large. Alone, it says that the far host has refused an earlier one.
 const UNREACHABLE_SIZE: u16 = u16::MAX;
-const HEADER_SIZE: usize = 2;
+pub(super) const HEADER_SIZE: usize = 2;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum FlowEvent<'a> {

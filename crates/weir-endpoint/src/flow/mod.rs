@@ -23,13 +23,13 @@ use tokio::{
     time::{Instant, Sleep, sleep},
 };
 use weir_directory::Destination;
-use weir_proto::budget::Budget;
+use weir_proto::{budget::Budget, connector::FramingSizes};
 
 pub use self::framing::{FlowDecoder, FlowEvent};
 #[cfg(target_os = "linux")]
 pub(crate) use self::handover::restore_flow;
-use self::queue::SendQueue;
 pub(crate) use self::service_socket::open_service_socket;
+use self::{framing::HEADER_SIZE, queue::SendQueue};
 use crate::{Client, SocketAdapter};
 
 /// The engine has no event for a shrinking backlog, so it is asked this often while datagrams wait.
@@ -70,6 +70,7 @@ struct FlowState {
     timer: Option<Pin<Box<Sleep>>>,
     /// The stream ends after the queued datagrams.
     is_finished: bool,
+    framing_sizes: Arc<FramingSizes>,
 }
 
 #[derive(Clone)]
@@ -85,6 +86,7 @@ impl FlowAdapter {
             waker,
             timer,
             is_finished: false,
+            framing_sizes: Arc::default(),
         })))
     }
 }
@@ -113,8 +115,9 @@ impl SocketAdapter for FlowAdapter {
     }
 
     fn poll_read(&self, context: &mut Context<'_>, buffer: &mut [u8]) -> Poll<io::Result<usize>> {
-        let FlowState { queue, timer, is_finished, .. } = &mut *self.0.lock();
+        let FlowState { queue, timer, is_finished, framing_sizes, .. } = &mut *self.0.lock();
         let size = queue.take_bytes(buffer);
+        framing_sizes.sent.store(queue.taken_count * HEADER_SIZE as u64, Relaxed);
         if size > 0 || (queue.is_empty() && *is_finished) {
             return Poll::Ready(Ok(size));
         }
@@ -128,8 +131,11 @@ impl SocketAdapter for FlowAdapter {
     }
 
     fn poll_write(&self, _: &mut Context<'_>, data: &[u8]) -> Poll<io::Result<usize>> {
-        let FlowState { socket, queue, decoder, .. } = &mut *self.0.lock();
-        decoder.decode_events(data, |event| socket.deliver_event(event, queue));
+        let FlowState { socket, queue, decoder, framing_sizes, .. } = &mut *self.0.lock();
+        decoder.decode_events(data, |event| {
+            framing_sizes.received.fetch_add(HEADER_SIZE as u64, Relaxed);
+            socket.deliver_event(event, queue);
+        });
         Poll::Ready(Ok(data.len()))
     }
 
@@ -148,6 +154,10 @@ impl SocketAdapter for FlowAdapter {
 
     fn check_connection(&self) -> io::Result<bool> {
         Ok(false)
+    }
+
+    fn get_framing_sizes(&self) -> Option<Arc<FramingSizes>> {
+        Some(self.0.lock().framing_sizes.clone())
     }
 
     #[cfg(target_os = "linux")]

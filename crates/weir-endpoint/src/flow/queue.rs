@@ -41,6 +41,8 @@ pub(super) struct SendQueue {
     /// Datagrams wait without ageing until the service has accepted, since a first query would otherwise always be lost.
     is_open: bool,
     pub drop_count: u64,
+    /// The frames that the stream has begun to take.
+    pub taken_count: u64,
 }
 
 impl SendQueue {
@@ -97,6 +99,7 @@ impl SendQueue {
             && (self.taken_size.is_some() || self.backlog_size < limit)
             && let Some((_, frame)) = self.frames.front()
         {
+            self.taken_count += u64::from(self.taken_size.is_none());
             let taken_size = self.taken_size.get_or_insert(0);
             let part = &frame[*taken_size..frame.len().min(*taken_size + buffer.len() - size)];
             buffer[size..][..part.len()].copy_from_slice(part);

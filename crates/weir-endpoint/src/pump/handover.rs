@@ -3,12 +3,16 @@
 use std::{
     io,
     os::fd::{AsRawFd, OwnedFd, RawFd},
+    sync::Arc,
 };
 
 use tokio::net::TcpStream;
-use weir_proto::endpoint::{
-    StreamKey,
-    snapshot::{SocketSnapshot, StreamSnapshot},
+use weir_proto::{
+    connector::FramingSizes,
+    endpoint::{
+        StreamKey,
+        snapshot::{SocketSnapshot, StreamSnapshot},
+    },
 };
 
 use super::{Application, ApplicationSocket, Attachment, Owner, PumpContext, StreamPump};
@@ -41,19 +45,21 @@ impl StreamPump {
         Some((SocketSnapshot { flow, ..connection.to_snapshot(addresses.map(|it| it.peer)) }, descriptor))
     }
 
-    /// Attaches the socket outside the workers' threads. Nothing is read or written until the pump is served.
+    /// Attaches the socket outside the workers' threads. Nothing is read or written until the pump is served. Returns
+    /// the counters of a UDP flow.
     pub fn restore_socket(
         &mut self,
         context: &PumpContext,
         (key, stream): (StreamKey, &StreamSnapshot),
         (snapshot, descriptor): (&SocketSnapshot, OwnedFd),
-    ) -> io::Result<()> {
+    ) -> io::Result<Option<Arc<FramingSizes>>> {
         let socket = match &snapshot.flow {
             Some(flow) => restore_flow(descriptor, flow, snapshot.has_sent_fin)?,
             None => {
                 ApplicationSocket::with_peer_address(TcpStream::from_std(descriptor.into())?, snapshot.peer_address)
             }
         };
+        let framing_sizes = socket.get_framing_sizes();
         let attachment = Attachment::new(socket, Owner { is_open: true, is_connector: true, ..Owner::default() });
         self.attach(
             context,
@@ -65,6 +71,6 @@ impl StreamPump {
         application.connection.apply_snapshot(snapshot);
         application.sent_offset = stream.send.sent + stream.send.unsent_data.len() as u64;
         (application.is_aborted, application.is_check_due) = (stream.is_aborting, true);
-        Ok(())
+        Ok(framing_sizes)
     }
 }

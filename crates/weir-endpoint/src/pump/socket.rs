@@ -3,12 +3,14 @@
 use std::{
     io::{self, IoSlice},
     net::SocketAddr,
+    sync::Arc,
     task::{Context, Poll},
     time::Duration,
 };
 
 use socket2::SockRef;
 use tokio::{io::ReadBuf, net::TcpStream};
+use weir_proto::connector::FramingSizes;
 use weir_transport::{
     local_socket::{self, BLIND_BUFFER_SIZE},
     platform,
@@ -42,6 +44,10 @@ pub trait SocketAdapter: Send {
     fn is_awaiting_output(&self) -> bool;
     /// Fails if the connection has, and otherwise returns whether the application's FIN has arrived.
     fn check_connection(&self) -> io::Result<bool>;
+    /// Returns the counters of a UDP flow.
+    fn get_framing_sizes(&self) -> Option<Arc<FramingSizes>> {
+        None
+    }
     /// Returns the state and the descriptor of a connector's UDP flow, for its successor.
     #[cfg(target_os = "linux")]
     fn capture_flow(&self) -> Option<(weir_proto::endpoint::snapshot::FlowSnapshot, std::os::fd::RawFd)> {
@@ -76,6 +82,10 @@ impl ApplicationSocket {
 
     pub fn get_addresses(&self) -> Option<Addresses> {
         if let Self::Tcp(_, addresses) | Self::Adapter(_, addresses) = self { *addresses } else { None }
+    }
+
+    pub fn get_framing_sizes(&self) -> Option<Arc<FramingSizes>> {
+        if let Self::Adapter(adapter, _) = self { adapter.get_framing_sizes() } else { None }
     }
 
     /// Calls `visit` if there is a TCP socket.

@@ -164,6 +164,7 @@ impl ConnectorSession {
             driver_state: _,
             // The driver finds them in its sockets.
             resolved_addresses: _,
+            framing_sizes: _,
         } = self;
         let (transport, session) = (engine.capture_session(now, *key)?, &engine.sessions[*key]);
         let answers = session.subflows.iter().map(|it| it.answered_at).chain(session.outage().map(|it| it.answered_at));

@@ -39,6 +39,7 @@ use slotmap::SlotMap;
 use weir_directory::{DirectoryError, Name, Update};
 
 pub use self::{
+    access::FramingSizes,
     address_policy::{AddressPolicy, DialedAddress},
     admission::WaitingOpenCounts,
     client_reports::ClientReports,

@@ -249,7 +249,7 @@ impl ConnectorSession {
         {
             self.shared.services.lock().return_ticket(&stream.service, ticket);
             self.engine.mark_stream_open(now, key);
-            self.engine.describe_stream(now, key).inspect(|report| self.record_access(report));
+            self.engine.describe_stream(now, key).inspect(|report| self.record_access(report, &Default::default()));
         }
     }
 
@@ -262,7 +262,8 @@ impl ConnectorSession {
         self.queued_at = None;
         let event = self.engine.poll_event()?;
         if let StreamEvent::Closed(key, _, report) = &event {
-            self.record_access(report);
+            let framing = self.framing_sizes.remove(key);
+            self.record_access(report, framing.as_deref().unwrap_or(&Default::default()));
             self.resolved_addresses.remove(key);
             let mut services = self.shared.services.lock();
             services.stream_count -= 1;

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use weir_directory::{AdmissionError, Destination, SignedCredential};
 
 use super::{
-    ConnectorShared, LinkCircuitKey,
+    ConnectorShared, FramingSizes, LinkCircuitKey,
     address_policy::DialedAddress,
     drain::DRAINING_NOTICE,
     inbox::{LinkCommand, SessionAddress},
@@ -70,6 +70,8 @@ pub struct ConnectorSession {
     pub(super) connect_tickets: BTreeMap<StreamKey, u64>,
     /// Of each stream that has a socket.
     pub(super) resolved_addresses: BTreeMap<StreamKey, DialedAddress>,
+    /// Of each UDP flow that has a socket.
+    pub(super) framing_sizes: BTreeMap<StreamKey, Arc<FramingSizes>>,
     /// With the index of the worker that has the link.
     pub(super) teardowns: Vec<(u8, LinkCommand)>,
     /// The deadline that is queued, and the index of the worker that has it.
@@ -128,6 +130,7 @@ impl SessionHandle {
                 last_used_at: now,
                 connect_tickets: BTreeMap::new(),
                 resolved_addresses: BTreeMap::new(),
+                framing_sizes: BTreeMap::new(),
                 teardowns: Vec::new(),
                 timer: (Instant::NEVER, 0),
                 queued_at: None,

@@ -703,6 +703,24 @@ fn an_idle_client_with_a_new_address_reaches_a_connector_that_has_restarted() ->
 }
 
 #[test]
+fn a_client_replaces_a_directory_that_a_restoration_has_lost() -> TestResult {
+    let (mut simulation, client) = start_simulation(create_topology(3), 1)?;
+    let backup = simulation.enrollment().directory.contents().clone();
+    simulation.edit_directory(|contents| contents.sites.insert(get_site_name(1), ()))?;
+    simulation.run_for(seconds(910))?;
+    simulation.edit_directory(|contents| *contents = backup)?;
+    for role in [weir_directory::Role::Relay, weir_directory::Role::Connector] {
+        for host in simulation.topology().select_hosts(role) {
+            simulation.inject_fault(Fault::Crash(host))?;
+            simulation.inject_fault(Fault::Recover(host))?;
+        }
+    }
+    simulation.run_for(seconds(910))?;
+    assert_eq!(simulation.get_client(client).unwrap().directory().version(), 3);
+    complete_request(&mut simulation, client, 0).map(drop)
+}
+
+#[test]
 fn an_idle_client_fetches_a_new_directory_within_15_minutes() -> TestResult {
     let (mut simulation, client) = start_simulation(create_topology(3), 1)?;
     simulation.edit_directory(|contents| contents.sites.insert(get_site_name(1), ()))?;

@@ -56,7 +56,8 @@ impl ConnectorWorker {
                 let key = session.find_stream(stream.index).expect("each stream of the snapshot was restored");
                 if let Some(socket) = &stream.socket {
                     let descriptor = descriptors.next().ok_or(SnapshotError::Invalid("number of sockets"))?;
-                    sockets.pump.restore_socket(&self.context, (key, stream), (socket, descriptor))?;
+                    let sizes = sockets.pump.restore_socket(&self.context, (key, stream), (socket, descriptor))?;
+                    sizes.into_iter().for_each(|sizes| session.set_framing_sizes(key, sizes));
                     socket.peer_address.inspect(|&address| self.targets.watch_address(now, session, key, address));
                 } else if stream.phase == PhaseSnapshot::Open {
                     // The predecessor served it from its own memory.

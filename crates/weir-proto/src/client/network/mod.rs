@@ -72,6 +72,8 @@ pub(super) struct Network {
     pub resumed_at: Instant,
     /// The driver is asking a controller for a new credential.
     pub is_renewing: bool,
+    /// A delta did not apply, since a restoration has lost `directory`.
+    needs_whole_directory: bool,
     /// Sites that had no attached connector, and until when they are polled instead of built to.
     offline_sites: BTreeMap<Name, Instant>,
     tuning: Tuning,
@@ -188,6 +190,7 @@ impl Network {
             tick_at: Instant::ZERO,
             resumed_at: Instant::ZERO,
             is_renewing: false,
+            needs_whole_directory: false,
             offline_sites: BTreeMap::new(),
             tuning,
         }

@@ -82,7 +82,7 @@ impl Network {
                 let query_sites: Vec<_> = std::iter::from_fn(|| sites.pop_first()).take(MAX_SITES_PER_QUERY).collect();
                 entry.next_query = Some(sites).filter(|rest| !rest.is_empty());
                 entry.sent_query = Some((query_sites.clone(), now));
-                let directory_version = self.directory.version();
+                let directory_version = if self.needs_whole_directory { 0 } else { self.directory.version() };
                 let update_window = if update_link == Some(entry.link) { MIN_UPDATE_WINDOW } else { 0 };
                 let is_subscribed = query_sites.iter().any(&is_interrupted);
                 self.links.send_gossip(
@@ -110,11 +110,16 @@ impl Network {
 
     /// Returns whether the directory has changed.
     fn apply_update(&mut self, identity: &Identity, update: Update) -> bool {
+        let is_delta = update.base_version > 0;
         let result = Directory::apply_update(Some(&self.directory), &identity.chain, Scope::Public, update);
-        if let Err(error) = &result
-            && !matches!(error, DirectoryError::NotNewer { .. })
-        {
-            tracing::warn!(event = "directory_refused", %error);
+        self.needs_whole_directory &= is_delta && result.is_err();
+        match &result {
+            Err(DirectoryError::HashMismatch) if is_delta => {
+                self.needs_whole_directory = true;
+                self.entries.request_directories(None);
+            }
+            Ok(_) | Err(DirectoryError::NotNewer { .. }) => {}
+            Err(error) => tracing::warn!(event = "directory_refused", %error),
         }
         result.map(|directory| self.directory = Arc::new(directory)).is_ok()
     }

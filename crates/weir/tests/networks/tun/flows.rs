@@ -115,6 +115,25 @@ fn every_interface_carries_whole_datagrams_from_the_applications_port() {
 }
 
 #[test]
+fn access_record_counts_the_datagrams_of_a_flow_without_their_framing() {
+    require_lab!();
+    let (deployment, client) = start_site();
+    let socket = deployment.connector.host.run(|| UdpSocket::bind("10.20.0.2:80").unwrap());
+    socket.set_read_timeout(Some(TIMEOUT)).unwrap();
+    let (application, mut buffer) = (Application::associate(&client, "10.20.0.2", 80), [0; 64]);
+    // A flow keeps its first datagram in each direction, however busy the machine is.
+    application.send_datagram(&[0; 10]);
+    socket.send_to(&[0; 7], socket.recv_from(&mut buffer).unwrap().1).unwrap();
+    application.receive_datagram().unwrap();
+    drop(application);
+    let row = wait_for_value("the flow's end is recorded", || {
+        let rows: Vec<serde_json::Value> = serde_json::from_str(&deployment.run_admin(&["access", "--json"])).unwrap();
+        rows.into_iter().find(|row| row["destination"] == "10.20.0.2:80/udp" && row["outcome"] != "open")
+    });
+    assert_eq!([&row["uploaded_bytes"], &row["downloaded_bytes"]], [10, 7]);
+}
+
+#[test]
 fn closed_unlisted_and_denied_ports_are_refused() {
     require_lab!();
     let (deployment, client) = start_site();
