@@ -60,6 +60,9 @@ impl Connector {
 
 fn end_stream(mut entry: AccessEntry) -> AccessEntry {
     if let AccessEvent::Stream(access) = &mut entry.event {
+        // One stream in 20 is long.
+        access.age_ms = if access.stream_index % 20 == 0 { 60_000 } else { 0 };
+        entry.recorded_at += access.age_ms;
         access.end = Some(StreamEnd { is_refused: false, reason: None, uploaded_bytes: 900, downloaded_bytes: 90_000 });
     }
     entry
@@ -96,6 +99,8 @@ async fn main() {
         "--user user-0@corp.example --service service-1000 --csv",
         "--user user-20000@corp.example --service service-0 --csv",
         "--service service-0",
+        "--user user-20000@corp.example --since 60m --until 30m",
+        "--service service-1000 --since 60m --until 59m",
     ] {
         let started_at = Instant::now();
         let row_count = network.run_admin(&format!("access {options}")).await.unwrap().lines().count() - 1;
