@@ -6,6 +6,8 @@ Status: fixed
 
 **Cause.** The runtime's handler only records a signal, and the `exec` of the monitor discarded that record.
 
-**Fix.** From the commit on, the first process's handlers forward each signal themselves. It checks for an earlier one before the `exec`.
+**Fix.** One thread of the first process runs all handlers. It is joined after the commit, so a signal has either been recorded, which the process checks before the `exec`, or stays pending for the monitor.
+
+**Failed first.** Handlers that forwarded each signal themselves lost 1 in 480: the `exec` ended another thread in the middle of its handler.
 
 **Test.** `faults::upgrade::a_stop_signal_at_the_end_of_an_upgrade_stops_the_successor`.

@@ -104,12 +104,19 @@ impl StoppedConnector<'_, '_> {
         Ok(counts)
     }
 
-    pub fn export_ended_sessions(&mut self) -> Vec<u8> {
-        self.workers[0].node().shared().encode_ended_sessions()
+    /// Returns what the snapshots lack: the ended sessions, and which streams lead to a target.
+    pub fn export_supplement(&mut self) -> Vec<u8> {
+        let node = self.workers[0].node();
+        weir_directory::encode(&(node.shared().encode_ended_sessions(), node.collect_target_flags()))
     }
 
-    pub fn import_ended_sessions(&mut self, bytes: &[u8]) -> Result<(), HandoverError> {
-        Ok(self.workers[0].node().shared().restore_ended_sessions(bytes)?)
+    /// Call it after the last snapshot. The supplement is optional, so `bytes` may be empty.
+    pub fn import_supplement(&mut self, bytes: &[u8]) -> Result<(), HandoverError> {
+        let supplement = if bytes.is_empty() { Some(Default::default()) } else { weir_directory::decode(bytes) };
+        let (ended_sessions, target_flags): (Vec<u8>, _) = supplement.ok_or(SnapshotError::Malformed)?;
+        let node = self.workers[0].node();
+        node.restore_target_flags(&target_flags);
+        Ok(node.shared().restore_ended_sessions(&ended_sessions)?)
     }
 
     /// Call it once the successor may take over. This process then never uses a session or socket again, and should end.

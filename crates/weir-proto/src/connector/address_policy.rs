@@ -2,11 +2,11 @@
 //!
 //! The site's DNS can give any host another name, so a wildcard must not reach an address that its user could not ask for.
 
-use std::{net::SocketAddr, sync::Arc};
+use std::{collections::BTreeMap, net::SocketAddr, sync::Arc};
 
 use weir_directory::{Destination, Directory, Name, Protocol, SignedCredential};
 
-use super::ConnectorSession;
+use super::{Connector, ConnectorSession};
 use crate::{
     Instant,
     endpoint::StreamKey,
@@ -50,6 +50,30 @@ impl AddressPolicy {
     }
 }
 
+/// [`DialedAddress::is_target`] by the session's token and the stream's index.
+type TargetFlags = BTreeMap<(u64, u64), bool>;
+
+impl Connector {
+    pub fn collect_target_flags(&mut self) -> TargetFlags {
+        let mut flags = TargetFlags::new();
+        self.visit_dialed_addresses(|id, address| _ = flags.insert(id, address.is_target));
+        flags
+    }
+
+    /// A service's target may have been added or removed since a stream's connect.
+    pub fn restore_target_flags(&mut self, flags: &TargetFlags) {
+        self.visit_dialed_addresses(|id, address| address.is_target = *flags.get(&id).unwrap_or(&address.is_target));
+    }
+
+    fn visit_dialed_addresses(&mut self, mut visit: impl FnMut((u64, u64), &mut DialedAddress)) {
+        self.use_all_sessions(|session| {
+            for (&index, key) in session.engine.sessions.get(session.key).into_iter().flat_map(|it| &it.streams) {
+                session.resolved_addresses.get_mut(key).into_iter().for_each(|it| visit((session.token, index), it));
+            }
+        });
+    }
+}
+
 impl ConnectorSession {
     /// Returns `None` if the stream has no destination, and so no name to resolve.
     pub fn create_address_policy(&self, key: StreamKey) -> Option<AddressPolicy> {
@@ -63,7 +87,10 @@ impl ConnectorSession {
     pub fn watch_resolved_address(&mut self, now: Instant, key: StreamKey, address: DialedAddress) {
         if self.engine.streams.get(key).is_some_and(|stream| stream.is_live()) {
             self.resolved_addresses.insert(key, address);
-            self.enforce_address_policy(now, key);
+            // A standby has yet to learn its streams' origins, and sweeps all sessions when it takes over.
+            if !self.shared.is_standby() {
+                self.enforce_address_policy(now, key);
+            }
         }
     }
 

@@ -24,7 +24,7 @@ pub enum Instruction {
     Begin(DirectoryState),
     /// With the snapshot's bytes and sockets.
     Snapshot,
-    /// With what the connector remembers of its ended sessions.
+    /// With the snapshots' supplement.
     End,
     Commit,
 }

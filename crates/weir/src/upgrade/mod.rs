@@ -20,7 +20,7 @@ use std::{path::Path, process::ExitCode, time::Duration};
 use anyhow::Result;
 use clap::Subcommand;
 
-use self::{control::Request, predecessor::UpgradeServer};
+use self::{control::Request, monitor::SignalThread, predecessor::UpgradeServer};
 use crate::{config::Config, connector::ConnectorNode};
 
 /// From the start of a successor until it has attached to the relays. Streams keep running meanwhile.
@@ -43,7 +43,8 @@ pub enum ConnectorCommand {
 /// Without a `command`, it runs a connector's first process.
 pub fn run_command(command: Option<ConnectorCommand>, config_path: Option<&Path>) -> Result<ExitCode> {
     let Some(command) = command else {
-        return crate::run_single_threaded(run_connector(Config::load(config_path)?)).map(|()| ExitCode::SUCCESS);
+        let connector = run_connector(SignalThread::spawn()?, Config::load(config_path)?);
+        return crate::run_single_threaded(connector).map(|()| ExitCode::SUCCESS);
     };
     let request = match command {
         ConnectorCommand::Upgrade => Request::Upgrade,
@@ -55,8 +56,10 @@ pub fn run_command(command: Option<ConnectorCommand>, config_path: Option<&Path>
     Ok(ExitCode::SUCCESS)
 }
 
-async fn run_connector(config: Config) -> Result<()> {
+async fn run_connector(signal_thread: SignalThread, config: Config) -> Result<()> {
     let node = ConnectorNode::start(config, None, None).await?;
     let listener = control::bind_listener(&node.config.get_state_directory()?);
-    UpgradeServer::new(&node, rustix::process::getpid().as_raw_pid())?.run_node(node, listener).await
+    UpgradeServer::new(&node, rustix::process::getpid().as_raw_pid(), Some(signal_thread))?
+        .run_node(node, listener)
+        .await
 }

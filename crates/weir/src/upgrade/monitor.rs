@@ -8,8 +8,9 @@ use std::{
     env, io,
     mem::MaybeUninit,
     os::unix::process::CommandExt,
-    process::{Command, ExitCode},
-    sync::atomic::{AtomicI32, Ordering::SeqCst},
+    process::{Child, Command, ExitCode},
+    sync::mpsc,
+    thread::{self, JoinHandle},
 };
 
 use anyhow::{Context, Result};
@@ -24,25 +25,41 @@ use crate::logging;
 pub const COMMAND: &str = "monitor";
 const SIGNALS: [Signal; 4] = [Signal::TERM, Signal::INT, Signal::HUP, Signal::CHILD];
 
-/// Passes each later signal on from its handler. One that waited for the runtime would be lost in [`exec_monitor`].
-pub fn forward_signals(process_group: Pid) {
-    static PROCESS_GROUP: AtomicI32 = AtomicI32::new(0);
-    extern "C" fn forward_signal(number: i32) {
-        if let Some((group, signal)) = Pid::from_raw(PROCESS_GROUP.load(SeqCst)).zip(Signal::from_named_raw(number)) {
-            _ = kill_process_group(group, signal);
-        }
+/// The only thread of a first process that runs signal handlers. [`exec_monitor`] ends every other thread, and with it a
+/// signal whose handler that thread has yet to finish.
+pub struct SignalThread(mpsc::Sender<()>, JoinHandle<()>);
+
+impl SignalThread {
+    /// The caller must be the process's only thread. Those that it starts later inherit its mask.
+    pub fn spawn() -> io::Result<Self> {
+        let (sender, receiver) = mpsc::channel();
+        let thread = thread::Builder::new().name("signals".into()).spawn(move || {
+            _ = receiver.recv();
+            mask_signals(libc::SIG_BLOCK);
+        })?;
+        mask_signals(libc::SIG_BLOCK);
+        Ok(Self(sender, thread))
     }
-    PROCESS_GROUP.store(process_group.as_raw_pid(), SeqCst);
-    for signal in SIGNALS.into_iter().filter(|&signal| signal != Signal::CHILD) {
-        // SAFETY: the handler only reads an atomic value and makes one system call.
-        unsafe { libc::signal(signal.as_raw(), forward_signal as *const () as libc::sighandler_t) };
+
+    /// When it returns, each signal has either been handled or stays pending for the monitor.
+    pub fn join(self) {
+        drop(self.0);
+        _ = self.1.join();
     }
 }
 
-/// Replaces this process's image, which releases its memory and descriptors. It returns only an error.
+/// Starts a process that does not inherit the mask of [`SignalThread::spawn`].
+pub fn spawn_unmasked(command: &mut Command) -> io::Result<Child> {
+    let (_, previous) = mask_signals(libc::SIG_UNBLOCK);
+    let result = command.spawn();
+    // SAFETY: the first pointer is valid, and the second may be null.
+    unsafe { libc::pthread_sigmask(libc::SIG_SETMASK, &raw const previous, std::ptr::null_mut()) };
+    result
+}
+
+/// Replaces this process's image, which releases its memory and descriptors. The mask and the pending signals
+/// remain. It returns only an error.
 pub fn exec_monitor(process_group: Pid) -> io::Error {
-    // The mask outlasts the `exec`, and the handlers do not.
-    block_signals();
     // This path names the running binary even if its file has been replaced.
     let mut command = Command::new("/proc/self/exe");
     command.arg0(env::args_os().next().unwrap_or_default());
@@ -51,7 +68,7 @@ pub fn exec_monitor(process_group: Pid) -> io::Error {
 
 pub fn run_monitor(process_group: i32) -> Result<ExitCode> {
     let process_group = Pid::from_raw(process_group.max(0)).context("the process group must be positive")?;
-    let (signals, mut exit_code) = (block_signals(), 0);
+    let (signals, mut exit_code) = (mask_signals(libc::SIG_BLOCK).0, 0);
     _ = rustix::thread::set_name(c"weir-monitor");
     loop {
         // As a container's first process, this one also inherits orphans that are not the connector's.
@@ -79,16 +96,17 @@ pub fn watch_monitor(monitor: Pid) -> io::Result<()> {
             logging::exit_with_error(1, || {});
         }
     };
-    std::thread::Builder::new().name("monitor".into()).spawn(wait_for_exit).map(drop)
+    thread::Builder::new().name("monitor".into()).spawn(wait_for_exit).map(drop)
 }
 
-fn block_signals() -> libc::sigset_t {
-    let mut set = MaybeUninit::uninit();
-    // SAFETY: `sigemptyset` initializes the set, and every pointer is valid or may be null.
+/// Blocks or unblocks [`SIGNALS`] in this thread, as `operation` says. Returns their set and the previous mask.
+fn mask_signals(operation: i32) -> (libc::sigset_t, libc::sigset_t) {
+    let (mut set, mut previous) = (MaybeUninit::uninit(), MaybeUninit::zeroed());
+    // SAFETY: `sigemptyset` initializes `set`, zeros are a valid `previous`, and every pointer is valid.
     unsafe {
         libc::sigemptyset(set.as_mut_ptr());
         SIGNALS.iter().for_each(|signal| _ = libc::sigaddset(set.as_mut_ptr(), signal.as_raw()));
-        libc::pthread_sigmask(libc::SIG_BLOCK, set.as_ptr(), std::ptr::null_mut());
-        set.assume_init()
+        libc::pthread_sigmask(operation, set.as_ptr(), previous.as_mut_ptr());
+        (set.assume_init(), previous.assume_init())
     }
 }

@@ -1,6 +1,7 @@
 //! The running connector's side of an upgrade.
 
 use std::{
+    cell::Cell,
     convert::Infallible,
     env, fs, io,
     net::{SocketAddr, TcpListener},
@@ -30,7 +31,7 @@ use super::{
     channel::{Channel, Frame},
     control::{self, Request, Response},
     messages::{Hello, Instruction, Progress, SUCCESSOR_COMMAND},
-    monitor::{exec_monitor, forward_signals},
+    monitor::{SignalThread, exec_monitor, spawn_unmasked},
 };
 use crate::{
     config::Config,
@@ -48,6 +49,8 @@ const SIGNAL_DELAY: Duration = Duration::from_millis(2);
 pub struct UpgradeServer {
     /// The connector's first process, which may be this one.
     monitor_pid: i32,
+    /// Only the first process has one.
+    signal_thread: Cell<Option<SignalThread>>,
     metrics: Option<(SocketAddr, TcpListener)>,
     config_path: Option<PathBuf>,
     /// What only a new process applies, as this one started with it.
@@ -55,11 +58,16 @@ pub struct UpgradeServer {
 }
 
 impl UpgradeServer {
-    pub fn new(ConnectorNode { config, process, .. }: &ConnectorNode, monitor_pid: i32) -> io::Result<Self> {
+    pub fn new(
+        ConnectorNode { config, process, .. }: &ConnectorNode,
+        monitor_pid: i32,
+        signal_thread: Option<SignalThread>,
+    ) -> io::Result<Self> {
         let metrics_listener =
             process.metrics_listener.as_ref().map(|it| it.as_fd().try_clone_to_owned()).transpose()?;
         Ok(Self {
             monitor_pid,
+            signal_thread: signal_thread.into(),
             metrics: config.metrics.listen.zip(metrics_listener.map(TcpListener::from)),
             config_path: config.path.clone(),
             fixed_settings: read_fixed_settings(config.path.as_ref()),
@@ -145,9 +153,7 @@ impl UpgradeServer {
 
         let (pid, transfer_ms) = (successor.child.id(), stopped_at.elapsed().as_millis() as u64);
         let retirement = Retirement { successor: Pid::from_child(&successor.child), monitor_pid: self.monitor_pid };
-        if retirement.is_first_process() {
-            forward_signals(retirement.successor);
-        }
+        self.signal_thread.take().into_iter().for_each(SignalThread::join);
         successor.channel.start_timeout(TRANSFER_TIMEOUT);
         let response: Response = match successor.read_progress(successor.channel.receive_frame()) {
             Ok(_) => {
@@ -188,7 +194,7 @@ impl UpgradeServer {
             // A later successor becomes this process's child when its own predecessor exits, even before the `exec`.
             set_child_subreaper(Some(getpid()))?;
         }
-        let child = command.spawn().with_context(|| format!("cannot run {}", program.display()))?;
+        let child = spawn_unmasked(&mut command).with_context(|| format!("cannot run {}", program.display()))?;
         Ok(Successor { child, channel: Channel::new(socket), is_committed: false })
     }
 }
@@ -230,7 +236,7 @@ impl Successor {
         let mut send_sessions = || {
             channel.send_message(&Instruction::Begin(stopped.get_directory_state()))?;
             let counts = stopped.export_sessions(|data, fds| channel.send_frame(&Instruction::Snapshot, data, fds))?;
-            channel.send_frame(&Instruction::End, &stopped.export_ended_sessions(), &[]).map(|()| counts)
+            channel.send_frame(&Instruction::End, &stopped.export_supplement(), &[]).map(|()| counts)
         };
         let counts = send_sessions().map_err(|error| self.explain_failure(error))?;
         ensure!(matches!(self.read_progress(channel.receive_frame())?, Progress::Restored), "expected Restored");

@@ -67,7 +67,7 @@ impl Takeover {
             None => None,
         };
         let node = ConnectorNode::start(config, metrics_listener, Some(predecessor)).await?;
-        let server = UpgradeServer::new(&node, self.hello.monitor_pid)?;
+        let server = UpgradeServer::new(&node, self.hello.monitor_pid, None)?;
         let relay_count = node.config.connector.to_connector_config().relay_count;
         self.receive_handover(&node.connector, relay_count).await?;
         server.run_node(node, Ok(self.control_listener)).await
@@ -120,7 +120,7 @@ impl Takeover {
             match message {
                 Instruction::Snapshot => stopped.import_sessions(&data, descriptors)?,
                 Instruction::End => {
-                    stopped.import_ended_sessions(&data)?;
+                    stopped.import_supplement(&data)?;
                     self.channel.send_message(&Progress::Restored)?;
                 }
                 Instruction::Commit => break,

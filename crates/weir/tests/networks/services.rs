@@ -249,6 +249,32 @@ fn address_of_an_open_stream_is_checked_whenever_its_name_is_not_listed() {
 }
 
 #[test]
+fn upgrade_keeps_whether_a_stream_was_dialed_at_a_target() {
+    require_lab!();
+    let deployment = start_site("['10.20.0.0/16']");
+    let create_service = |name: &str, site: &str, host: &str, port: u16, target: &str| {
+        format!("[[service]]\nname = '{name}'\nsite = '{site}'\nhosts = ['{host}']\nport = {port}\n{target}\n")
+    };
+    let services = [
+        create_service("targeted", "site", "*.example", 6000, "keep_streams = true\ntarget = '10.20.0.9'"),
+        create_service("resolved", "site", "*.example", 6001, "keep_streams = true\n# no target"),
+        create_service("valves", "restricted", "10.20.0.8/30", 6000, ""),
+    ];
+    add_services(&deployment, &services.concat());
+    let (client, site) = (deployment.start_client("laptop"), &deployment.connector);
+    let listeners = [6000, 6001].map(|port| site.host.run(|| TcpListener::bind(("0.0.0.0", port)).unwrap()));
+    let [mut targeted, resolved] = [6000, 6001].map(|port| open_socks(&client, "listed.example", port).unwrap());
+    let mut service_ends = listeners.map(|listener| listener.accept().unwrap().0);
+
+    replace_in_topology(&deployment, "target = '10.20.0.9'", "");
+    replace_in_topology(&deployment, "# no target", "target = '10.20.0.2'");
+    read_output(&mut site.create_command(&["connector", "upgrade"]));
+    add_services(&deployment, &create_service("pumps", "restricted", "10.20.0.9", 6001, ""));
+    assert_eq!(io::read_to_string(resolved).unwrap_err().kind(), io::ErrorKind::ConnectionReset);
+    service_ends[0].write_all(b"a").and_then(|()| io::Read::read_exact(&mut targeted, &mut [0])).unwrap();
+}
+
+#[test]
 fn service_that_was_down_has_unknown_health_with_a_second_host() {
     require_lab!();
     let deployment = start_site("['10.20.0.0/16']");
