@@ -6,8 +6,10 @@ Status: fixed
 
 **Cause.** A session is parked 4.5 s after any failure, and a parked session counts as an absent client. After an upgrade, or a site's outage, that says nothing about the client.
 
-**Fix.** While sessions still return from an outage on the connector's side, none that failed with them or later is evicted. The exemption ends 4.5 s after the last return. A longer fixed delay would be too short for some connector, and too long for all others.
+**Fix.** The sessions that an outage on the connector's side has interrupted are not evicted until 9 s after its end, and 4.5 s after the last return. A longer fixed delay would be too short for some connector, and too long for all others.
+
+**Failed first.** The exemption began with a return. A model tester showed that a nearer client's opens came before the first one, and that each laptop that woke later exempted every session that had been parked since.
 
 **Cost.** A connector that is at a limit refuses new streams during that time.
 
-**Test.** `failure::parking::sessions_that_return_in_turn_from_an_upgrade_or_a_sites_outage_are_not_evicted` in the simulator.
+**Test.** `failure::parking::sessions_that_return_in_turn_from_an_upgrade_or_a_sites_outage_are_not_evicted`, `a_nearer_clients_opens_evict_nothing_before_the_first_session_has_returned` and `a_late_return_from_an_upgrade_exempts_no_session` in the simulator.

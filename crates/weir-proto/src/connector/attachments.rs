@@ -436,6 +436,9 @@ impl Connector {
         if now >= attachments.check_at && attachments.plan_links(now, &shared, &mut self.rng) {
             shared.wake_workers();
         }
+        if !attachments.relays.values().any(|relay| relay.is_attached()) {
+            shared.parking.lock().record_detachment(now);
+        }
         let shortage = attachments.create_shortage();
         for (name, relay) in &mut attachments.relays {
             for (relay_worker_index, slot) in relay.links.iter_mut().enumerate() {

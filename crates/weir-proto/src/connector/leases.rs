@@ -103,6 +103,11 @@ impl ConnectorSession {
         let mut parking = self.shared.parking.lock();
         let is_evicted = previous.is_some_and(|(key, _)| parking.remove(key));
         let Some((key, session)) = parked.filter(|_| !is_evicted) else { return };
+        if let Some(outage) = session.outage()
+            && matches!(outage.cause.reason, Reason::ConnectorRestarting | Reason::ConnectorLinkLost)
+        {
+            parking.record_interruption(outage.failed_at, outage.noticed_at);
+        }
         let streams = session.streams.values().map(|&key| &self.engine.streams[key]).filter(|it| it.is_live());
         let mut services = BTreeMap::<_, usize>::new();
         streams.for_each(|stream| *services.entry(stream.service.clone()).or_default() += 1);

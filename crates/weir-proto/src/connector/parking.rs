@@ -4,13 +4,15 @@
 //! client needs their memory, their descriptors, or their part of a limit on streams. The oldest goes first, among those
 //! of the identities that hold more than their share if there are any.
 //!
-//! An outage on the connector's side, such as an upgrade, says nothing about a client. While the sessions that it has
-//! interrupted are still returning, the others of them only wait for their turn, and none gives way.
+//! An outage on the connector's side, such as an upgrade, says nothing about a client. None of the sessions that it has
+//! interrupted gives way until they have had time to return, and for as long as some of them still do.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     net::SocketAddr,
+    ops::{Bound, RangeInclusive},
     sync::Arc,
+    time::Duration,
 };
 
 use weir_directory::Name;
@@ -22,6 +24,8 @@ use crate::{Instant, budget::Budget, endpoint::timeouts::RESUME_TIMEOUT, wire::R
 const IDENTITY_SHARE_DIVISOR: usize = 8;
 /// What the admission of a stream frees under pressure. It covers the floors of a stream and a session.
 const ADMISSION_SIZE: usize = 32 << 10;
+/// From the end of the connector's outage, for its clients to notice that and to resume.
+const RETURN_TIMEOUT: Duration = RESUME_TIMEOUT.saturating_mul(2);
 
 /// The time of the failure and the session's number, so that the oldest sorts first.
 pub(super) type ParkingKey = (Instant, u64);
@@ -53,6 +57,12 @@ struct IdentityUsage {
     reserved_bytes: usize,
 }
 
+struct Exemption {
+    /// The times of failure of the sessions that are exempt.
+    failure_times: RangeInclusive<Instant>,
+    ends_at: Instant,
+}
+
 pub(super) struct Parking {
     budget: Budget,
     /// The streams, live and parked, for which the process has descriptors to spare.
@@ -64,8 +74,7 @@ pub(super) struct Parking {
     by_service: BTreeMap<Name, BTreeSet<ParkingKey>>,
     /// At most `2 * IDENTITY_SHARE_DIVISOR` identities exceed their share.
     large_identities: BTreeSet<Name>,
-    /// The time of failure from which sessions are exempt, and when that ends.
-    exemption: Option<(Instant, Instant)>,
+    exemption: Option<Exemption>,
     /// The streams of recently evicted sessions whose sockets no failed connect has claimed.
     released_count: usize,
     /// The value of `evicted_session_count` at the last tick.
@@ -116,15 +125,31 @@ impl Parking {
         while self.statistics.reserved_bytes > self.budget.limit() / 8 * 7 && self.evict_oldest() {}
     }
 
+    /// A session is being parked because of an outage on the connector's side that began at `failed_at`.
+    pub fn record_interruption(&mut self, failed_at: Instant, noticed_at: Instant) {
+        // Each session dates a common failure by its own last answer.
+        let (first, last) = (failed_at - RESUME_TIMEOUT, failed_at + RESUME_TIMEOUT);
+        let ends_at = noticed_at + RETURN_TIMEOUT;
+        let exemption = self.exemption.get_or_insert(Exemption { failure_times: first..=last, ends_at });
+        exemption.failure_times =
+            first.min(*exemption.failure_times.start())..=last.max(*exemption.failure_times.end());
+        exemption.ends_at = exemption.ends_at.max(ends_at);
+    }
+
     /// A session has returned from an outage on the connector's side that began at `failed_at`.
     pub fn record_return(&mut self, now: Instant, failed_at: Instant) {
-        // Each session dates a common failure by its own last answer.
-        let since = self.exemption.map_or(Instant::NEVER, |it| it.0).min(failed_at - RESUME_TIMEOUT);
-        self.exemption = Some((since, now + RESUME_TIMEOUT));
+        if let Some(exemption) = self.exemption.as_mut().filter(|it| it.failure_times.contains(&failed_at)) {
+            exemption.ends_at = exemption.ends_at.max(now + RESUME_TIMEOUT);
+        }
+    }
+
+    /// The connector has no relay, so no session can return.
+    pub fn record_detachment(&mut self, now: Instant) {
+        self.exemption.iter_mut().for_each(|exemption| exemption.ends_at = now + RETURN_TIMEOUT);
     }
 
     pub fn run_tick(&mut self, now: Instant) {
-        if self.exemption.take_if(|(_, ends_at)| now >= *ends_at).is_some() {
+        if self.exemption.take_if(|exemption| now >= exemption.ends_at).is_some() {
             self.enforce_memory_quota();
         }
         let evicted_count = self.statistics.evicted_session_count;
@@ -135,8 +160,22 @@ impl Parking {
         }
     }
 
-    fn is_evictable(&self, &(failed_at, _): &ParkingKey) -> bool {
-        self.exemption.is_none_or(|(since, _)| failed_at < since)
+    /// Returns the ranges of the keys that may be evicted, the oldest first.
+    fn list_evictable_ranges(&self) -> impl Iterator<Item = (Bound<ParkingKey>, Bound<ParkingKey>)> + use<> {
+        let times = self.exemption.as_ref().map(|exemption| &exemption.failure_times);
+        let older = (Bound::Unbounded, times.map_or(Bound::Unbounded, |it| Bound::Excluded((*it.start(), 0))));
+        [older].into_iter().chain(times.map(|it| (Bound::Excluded((*it.end(), u64::MAX)), Bound::Unbounded)))
+    }
+
+    fn list_evictable_keys<'a>(
+        &self,
+        keys: &'a BTreeSet<ParkingKey>,
+    ) -> impl Iterator<Item = &'a ParkingKey> + use<'a> {
+        self.list_evictable_ranges().flat_map(|range| keys.range(range))
+    }
+
+    fn list_evictable_sessions(&self) -> impl Iterator<Item = (&ParkingKey, &ParkedSession)> {
+        self.list_evictable_ranges().flat_map(|range| self.sessions.range(range))
     }
 
     /// Returns whether the session was being evicted.
@@ -226,7 +265,7 @@ impl Parking {
     ) -> Option<()> {
         let selected_count: usize = keys.iter().map(|key| count_streams(&self.sessions[key])).sum();
         let mut freed_count = self.count_evicted(&count_streams) + selected_count;
-        let mut candidates = candidates.into_iter().flatten().take_while(|key| self.is_evictable(key));
+        let mut candidates = candidates.into_iter().flat_map(|keys| self.list_evictable_keys(keys));
         while freed_count <= excess_count {
             let key = *candidates.next()?;
             let stream_count = count_streams(&self.sessions[&key]);
@@ -254,14 +293,15 @@ impl Parking {
     }
 
     fn find_connected_session(&self, address: SocketAddr) -> Option<ParkingKey> {
-        let mut sessions = self.sessions.iter().take_while(|(key, _)| self.is_evictable(key));
-        sessions.find(|(_, session)| session.peer_addresses.contains(&address)).map(|(&key, _)| key)
+        self.list_evictable_sessions()
+            .find(|(_, session)| session.peer_addresses.contains(&address))
+            .map(|(&key, _)| key)
     }
 
     fn evict_oldest(&mut self) -> bool {
-        let large = self.large_identities.iter().filter_map(|identity| self.by_identity[identity].keys.first());
-        let mut candidates = large.min().into_iter().chain(self.sessions.keys().next());
-        self.evict_session(candidates.find(|key| self.is_evictable(key)).copied())
+        let large = self.large_identities.iter().map(|identity| &self.by_identity[identity].keys);
+        let oldest = large.filter_map(|keys| self.list_evictable_keys(keys).next()).min();
+        self.evict_session(oldest.or_else(|| self.list_evictable_sessions().next().map(|it| it.0)).copied())
     }
 
     /// The caller may hold another session's lock, so this one's worker ends it.

@@ -311,3 +311,63 @@ fn a_lowered_limit_evicts_only_if_that_brings_the_service_below_it() -> TestResu
     }
     Ok(())
 }
+
+#[test]
+fn a_nearer_clients_opens_evict_nothing_before_the_first_session_has_returned() -> TestResult {
+    for (outage_seconds, is_idle) in
+        [(None, true), (Some(6), true), (Some(40), true), (Some(6), false), (Some(40), false)]
+    {
+        let mut topology = create_network(2);
+        let limits = ServiceLimits { max_streams: 4, ..ServiceLimits::default() };
+        topology.connector_config.services.insert(get_service_name(0), limits);
+        let connector = topology.select_hosts(Role::Connector)[0];
+        let (mut simulation, clients) = start_network(topology)?;
+        let (interval, count) = if is_idle { (seconds(300), 2) } else { (millis(200), 1000) };
+        (0..4).for_each(|_| _ = simulation.add_stream(StreamPlan::keystrokes(clients[1], 0, interval, count)));
+        simulation.run_for(seconds(5))?;
+        if let Some(outage_seconds) = outage_seconds {
+            simulation.inject_fault(Fault::Cut(connector, Direction::Both))?;
+            simulation.inject_fault(Fault::Pause(clients[1]))?;
+            simulation.run_for(seconds(outage_seconds))?;
+            simulation.inject_fault(Fault::Recover(connector))?;
+        } else {
+            simulation.inject_fault(Fault::StartSuccessor(connector))?;
+            simulation.run_for(millis(100))?;
+            simulation.inject_fault(Fault::HandOver(connector))?;
+            simulation.inject_fault(Fault::Pause(clients[1]))?;
+        }
+        for _ in 0..35 {
+            simulation.add_stream(StreamPlan::download(clients[0], 0, 100));
+            simulation.run_for(millis(200))?;
+        }
+        assert_eq!(get_statistics(&simulation).evicted_session_count, 0, "{outage_seconds:?}, {is_idle}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_late_return_from_an_upgrade_exempts_no_session() -> TestResult {
+    let mut topology = create_network(3);
+    let limits = ServiceLimits { max_streams: 4, ..ServiceLimits::default() };
+    topology.connector_config.services.insert(get_service_name(0), limits);
+    let connector = topology.select_hosts(Role::Connector)[0];
+    let (mut simulation, clients) = start_network(topology)?;
+    add_sessions(&mut simulation, clients[1], 1, seconds(300));
+    simulation.run_for(seconds(5))?;
+    simulation.inject_fault(Fault::StartSuccessor(connector))?;
+    simulation.run_for(millis(100))?;
+    simulation.inject_fault(Fault::HandOver(connector))?;
+    simulation.inject_fault(Fault::Pause(clients[1]))?;
+    simulation.run_for(seconds(10))?;
+    add_sessions(&mut simulation, clients[2], 3, seconds(300));
+    simulation.run_for(seconds(2))?;
+    simulation.inject_fault(Fault::Crash(clients[2]))?;
+    simulation.run_for(seconds(6))?;
+    simulation.inject_fault(Fault::Recover(clients[1]))?;
+    simulation.run_for(seconds(2))?;
+    assert_eq!(get_statistics(&simulation).stream_count, 3);
+    let handle = simulation.add_stream(StreamPlan::download(clients[0], 0, 100));
+    simulation.run_for(seconds(2))?;
+    assert!(simulation.get_stream(handle).is_complete());
+    Ok(())
+}
