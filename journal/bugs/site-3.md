@@ -9,3 +9,5 @@ Status: fixed
 **Fix.** The port is the entry's, unless the target has its own.
 
 **Test.** That of [site-2](site-2.md).
+
+**Failed first.** With `hosts = ["erp.corp:8443", "erp.corp"]`, a request without a port then reached 8443, as a model tester showed. Such a request now prefers the entry with the service's port: `request_without_a_port_gets_the_default_port_in_any_order_of_entries`.

@@ -104,9 +104,13 @@ impl Service {
 
     /// Returns the most specific entry that has the host and the port of `destination`.
     fn find_matching_entry(&self, destination: &Destination) -> Option<&HostEntry> {
-        HostPattern::list_matching(destination.host()).find_map(|pattern| {
-            self.hosts.iter().find(|entry| entry.pattern == pattern && self.has_entry_port(entry, Some(destination)))
-        })
+        HostPattern::list_matching(destination.host()).find_map(|pattern| self.find_entry(&pattern, Some(destination)))
+    }
+
+    /// For a `destination` that names no port, the entry with the service's default port comes first.
+    fn find_entry(&self, pattern: &HostPattern, destination: Option<&Destination>) -> Option<&HostEntry> {
+        let entries = self.hosts.iter().filter(|it| it.pattern == *pattern && self.has_entry_port(it, destination));
+        entries.min_by_key(|entry| entry.port.is_some_and(|port| port != self.port))
     }
 
     /// Any port of the protocol serves a `destination` that names none.
@@ -153,7 +157,7 @@ impl Service {
         }
         let is_selected =
             |entry: &&HostEntry| entry.pattern.get_single_host().is_some() && self.has_entry_port(entry, destination);
-        let entry = matched.or_else(|| self.hosts.iter().find(is_selected));
+        let entry = matched.or_else(|| self.find_entry(&self.hosts.iter().find(is_selected)?.pattern, destination));
         let entry = entry.or_else(|| self.find_default_entry().filter(|_| port_entry.is_none()))?;
         let host = if matched.is_some() { destination?.host().into() } else { entry.pattern.get_single_host()? };
         let port = if entry.port.is_some() { entry.port.filter(|_| protocol == Protocol::Tcp) } else { service_port };
@@ -204,5 +208,20 @@ mod tests {
         }
         let service = Service { hosts: vec!["*.corp".parse().unwrap()], ..service };
         assert_eq!((service.select_address(&name, None, None), service.has_default_host()), (None, false));
+    }
+
+    #[test]
+    fn request_without_a_port_gets_the_default_port_in_any_order_of_entries() {
+        let (name, target) = ("erp".parse().unwrap(), TargetAddress { host: "10.0.0.1".into(), port: None });
+        for hosts in [["erp.corp:8443", "erp.corp"], ["erp.corp", "erp.corp:8443"], ["erp.corp:8443", "erp.corp:443"]] {
+            let hosts = hosts.map(|it| it.parse().unwrap()).into();
+            let service = Service { hosts, ..Service::new("york".parse().unwrap(), 443, Vec::new()) };
+            for (destination, port) in [("erp.corp", 443), ("erp.weir", 443), ("erp.corp:8443", 8443)] {
+                for target in [None, Some(&target)] {
+                    let address = service.select_address(&name, target, Some(&destination.parse().unwrap()));
+                    assert_eq!(address.unwrap().port, Some(port), "{destination}, {target:?}, {:?}", service.hosts);
+                }
+            }
+        }
     }
 }
