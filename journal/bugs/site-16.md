@@ -11,3 +11,5 @@ Status: fixed
 **Cost.** A name's refresh takes up to two more queries. Clients of one wildcard still share its 512 threads.
 
 **Test.** `networks::targets::last_answer_serves_a_service_with_several_hosts_through_a_dns_failure`, and `lookups_that_do_not_end_leave_threads_for_other_entries` of weir-endpoint.
+
+**Failed first.** One read of the hosts file decided whether the name got a final dot, so a file that was being rewritten sent streams to the host that DNS names, as a model tester showed. That decision now follows the second read that targets get: `service_with_several_hosts_keeps_its_host_while_the_hosts_file_is_rewritten`.

@@ -49,14 +49,31 @@ impl TargetLookup {
         bindings.extract_if(|_, _| true).take(excess_count).for_each(drop);
     }
 
+    /// Like [`Self::look_up_name`], without the search domains for a `name` with a dot. They would turn a name that does
+    /// not exist into that of another host.
+    pub fn look_up_full_name(&self, name: &str, set_interim_answer: impl Fn(&[IpAddr]) + Sync) -> io::Result<Answer> {
+        if !name.contains('.') || !self.read_listed_addresses(name)?.is_empty() {
+            return self.look_up_name(name, set_interim_answer);
+        }
+        if self.bindings.lock().remove(name).is_some() {
+            set_interim_answer(&[]);
+        }
+        self.look_up_name(&format!("{name}."), set_interim_answer)
+    }
+
+    fn read_listed_addresses(&self, name: &str) -> io::Result<Vec<IpAddr>> {
+        let addresses = read_hosts_file(name)?;
+        if addresses.is_empty() && matches!(self.bindings.lock().get(name), Some(Binding::HostsFile)) {
+            thread::sleep(HOSTS_REWRITE_DELAY);
+            return read_hosts_file(name);
+        }
+        Ok(addresses)
+    }
+
     /// Blocks. Calls `set_interim_answer` as soon as the source of the previous answer has another one, or none.
     pub fn look_up_name(&self, name: &str, set_interim_answer: impl Fn(&[IpAddr]) + Sync) -> io::Result<Answer> {
         let previous = self.bindings.lock().get(name).cloned();
-        let mut listed_addresses = read_hosts_file(name)?;
-        if listed_addresses.is_empty() && matches!(previous, Some(Binding::HostsFile)) {
-            thread::sleep(HOSTS_REWRITE_DELAY);
-            listed_addresses = read_hosts_file(name)?;
-        }
+        let listed_addresses = self.read_listed_addresses(name)?;
         let search_names = list_search_names(name);
         let remove_binding = || {
             self.bindings.lock().remove(name);
@@ -221,7 +238,7 @@ fn find_source(search_names: &[String], host: &Host) -> Source {
 /// Returns the addresses that the hosts file lists for `name`. They only identify the source of the system's answer.
 ///
 /// Fails for a shortage of descriptors or memory, which `getaddrinfo` may report like a name that does not exist.
-pub fn read_hosts_file(name: &str) -> io::Result<Vec<IpAddr>> {
+fn read_hosts_file(name: &str) -> io::Result<Vec<IpAddr>> {
     let bytes = match std::fs::read("/etc/hosts").map_err(ConnectError::from) {
         Err(ConnectError::Shortage(error)) => return Err(error),
         result => result.unwrap_or_default(),

@@ -11,7 +11,7 @@ use parking_lot::{Mutex, RwLock};
 use weir_directory::HostPattern;
 use weir_transport::{Answer, Resolver};
 
-use super::lookup::{TargetLookup, read_hosts_file};
+use super::lookup::TargetLookup;
 
 const MAX_NAME_COUNT: usize = 16_384;
 /// Each lookup blocks a thread. The names of one entry get two thirds of what the others leave, so a zone that does not
@@ -53,11 +53,7 @@ impl LookupState {
     fn look_up_name(&self, name: &str, set_interim_answer: impl Fn(&[IpAddr]) + Sync) -> io::Result<Answer> {
         let pattern = HostPattern::list_matching(name).find(|pattern| self.patterns.read().contains(pattern));
         self.start_lookup(&pattern)?;
-        // A search domain would turn a name that does not exist into that of another host.
-        let result = read_hosts_file(name).and_then(|addresses| {
-            let suffix = if addresses.is_empty() && name.contains('.') { "." } else { "" };
-            self.lookup.look_up_name(&format!("{name}{suffix}"), set_interim_answer)
-        });
+        let result = self.lookup.look_up_full_name(name, set_interim_answer);
         self.running_counts.lock().retain(|other, count| {
             *count -= usize::from(*other == pattern);
             *count > 0

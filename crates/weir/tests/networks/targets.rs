@@ -903,3 +903,32 @@ fn connect_that_lacks_a_port_or_a_descriptor_takes_it_from_a_parked_session() {
         assert_eq!(connector.read_metric("weir_connector_evicted_sessions_total"), 1.0);
     }
 }
+
+#[test]
+fn service_with_several_hosts_keeps_its_host_while_the_hosts_file_is_rewritten() {
+    require_lab!();
+    let deployment = start_deployment(3);
+    let site = &deployment.connector.host;
+    serve_one_name(&deployment.connector, b"", "site.test");
+    add_site_hosts(&deployment, &[("a.other.test", "127.0.0.1")]);
+    allow_networks(&deployment, "['127.0.0.0/8']");
+    let service = format!("[[service]]\nname = 'all'\nsite = 'site'\nhosts = ['*.other.test']\nport = {ECHO_PORT}\n");
+    add_services(&deployment, &service);
+    let (client, text) = (deployment.start_client("laptop"), site.run(|| fs::read("/etc/hosts")).unwrap());
+    let open_stream = || client.host.run(|| connect_socks(SOCKS_ADDRESS, "a.other.test", ECHO_PORT));
+    // A busy machine can stretch the rewrite beyond the connector's 250 ms, and such a trial says nothing.
+    let result = wait_for_value("a rewrite has taken less than 200 ms", || {
+        wait_until("the hosts file applies", || open_stream().is_ok());
+        thread::sleep(Duration::from_millis(1100));
+        let started_at = std::time::Instant::now();
+        site.run(|| fs::write("/etc/hosts", "")).unwrap();
+        thread::scope(|scope| {
+            let stream = scope.spawn(open_stream);
+            thread::sleep(Duration::from_millis(80));
+            site.run(|| fs::write("/etc/hosts", &text)).unwrap();
+            let is_valid = started_at.elapsed() < Duration::from_millis(200);
+            Some(stream.join().unwrap().and_then(|_| open_stream())).filter(|_| is_valid)
+        })
+    });
+    result.unwrap();
+}
