@@ -81,3 +81,7 @@ The classes of known delays have limits too, over 1,200 random seeds and 64 that
 |---|---|
 | Vary the change until the old seeds pass | It tests nothing, and the next change fails others |
 | Fix the seven bugs first | The formats of the release were broken meanwhile |
+
+## A fault of another connector
+
+`endpoint_failures` failed once with 88 late reports, resumptions and resets. A client that wakes from a pause of 6 s reports an interruption for a millisecond, and its waiting opens go to the replica. The scenario then counted it among the clients of that replica, and the check expected a report from each of its streams, which all ran through the other connector. The deadlines now apply to the streams of the failed connector, and a scenario takes its path from the session with the most streams. A fault that meets no stream still fails the run.

@@ -170,6 +170,7 @@ def check_progress(stream: Stream, faults: list[Fault]) -> Violations:
 def is_established(stream: Stream, fault: Fault) -> bool:
     return (
         stream.client in fault.clients
+        and fault.affects(stream)
         and stream.plan.is_long_lived()
         and stream.interface is not Interface.ISOLATED_SOCKS
         and not stream.is_embedded

@@ -191,7 +191,9 @@ class Network:
 
     def read_path(self, client: str, kind: str = "active") -> list[str]:
         """Returns the three relays and the connector of the client's active or standby circuit, if it has one."""
-        path = json.loads(self.run_command(client, "status", "--json"))["sites"][0][f"{kind}_path"]
+        sites = json.loads(self.run_command(client, "status", "--json"))["sites"]
+        # An outage can leave a second session without streams for a few seconds.
+        path = max(sites, key=lambda site: site["stream_count"])[f"{kind}_path"]
         return [*path["relays"], path["connector"]] if path else []
 
     def read_connectors(self, client: str) -> list[str]:
