@@ -34,4 +34,4 @@ Seed 560000590 draws its fault from the relays in use. Since [the shortage's tim
 its entry relay instead of its middle one. That relay's link to the next stalls, and after the rebuild its link to the client, so data waits 16.3 s.
 Probing the client's bulk connections at the first teardown changed nothing.
 
-**Test.** The simulator's `seeds::known_issues::no_random_scenario_fails_outside_the_known_classes` asserts which of the nine seeds fail.
+**Test.** The simulator's `seeds::known_issues::few_delays_exceed_the_bounds_of_their_classes` bounds how many of these seeds fail.

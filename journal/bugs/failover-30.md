@@ -18,7 +18,7 @@ its cause is not known. One of the reruns below reported 4 interruptions at one 
 
 **Failed attempt.** Without the bound of 192, a flood held more descriptors than `flood_of_silent_or_garbage_connections_is_bounded` allows.
 
-**Tests.** `a_storm_of_late_client_hellos_above_the_limit_completes` in weir-transport fails without the fix. `failover-30` of `tests/known-issues` may show the rest.
+**Tests.** `a_storm_of_late_client_hellos_above_the_limit_completes` in weir-transport fails without the fix. `failover-30` of `tests/known-issues` gives the generator 120 s, and allows no lost stream.
 
 **Reruns.** On the same four CPUs, the scenario lost no stream, with an interruption p99 of 7.1 s. The runs below had a bound of 256 or none:
 

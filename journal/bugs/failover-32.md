@@ -18,7 +18,7 @@ network, for which the streams are held. A client now withdraws that conclusion 
 In 123130 the entry reports the client as silent, which the connector cannot tell from a sleep.
 A relay that returns just before the deadline has a similar effect: one end has heard it and holds, and learns only from its next build that the other has reset (83000610, and after a crash on a long path 540036432).
 
-**Tests.** `seeds::scenarios_that_once_failed_keep_every_promise`. `seeds::known_issues::a_stream_among_three_relays_resumes_within_5_seconds` shows the rest.
+**Tests.** `seeds::scenarios_that_once_failed_keep_every_promise`. The count of `DelayAmongThreeRelays` in `seeds.rs` bounds the rest.
 
 **Cost.** Among three relays, a client that takes over 2 s to answer on its standby loses its streams when the connector's link to a relay goes silent.
 

@@ -10,7 +10,7 @@ segments of 4 KiB, which take 1.7 s each.
 **Fix.** A path that cannot deliver the minimum window within its target delay gets segments of 1 KiB. 4 of 200 seeds still fail: 124, 148, 153 and 187, at up to 6.8 s.
 In the two that were traced, a second subflow's queue kept the link busy for seconds. Removing that needs a way to recall cells from relays, which was not tried.
 
-**Test.** `failure::narrowband::few_streams_wait_5_s_for_data_and_none_waits_11_s` bounds the failures among 200 seeds, and `known_issues::no_stream_waits_5_s_for_data` beside it is an expected failure. With the random values since [failover-57](failover-57.md), about ten fail, at up to 9.8 s.
+**Test.** `failure::narrowband::few_streams_wait_5_s_for_data_and_none_waits_11_s` bounds the failures among 400 seeds. With the random values of [failover-57](failover-57.md), about ten of 200 failed, at up to 9.8 s.
 
 **Cost.** About 5% more bytes on such paths, by calculation.
 
@@ -18,6 +18,6 @@ In the two that were traced, a second subflow's queue kept the link busy for sec
 
 A `circuit_buffer_limit` of 8 KiB, which only the simulator allows, leaves a session three cells per round trip. One of several streams can then wait 5.6 s for its turn after a crash, while the others get data. Seed 2567914844 has that limit and waits 15 s at 700 ms.
 The simulator's bound is in round trips because the rate is: a turn of 4 KiB takes five, and 20 cover the turns of four other streams.
-`seeds::known_issues::each_stream_of_a_slow_circuit_gets_data_within_5_seconds_of_a_crash` shows it.
+`seeds.rs` allows no run of that class among its seeds.
 
-Since [crowded-links.md](../crowded-links.md), none of the 200 seeds fails, and `failure::narrowband::no_stream_waits_5_s_for_data` is an ordinary test. Other seeds have not been run.
+Since [crowded-links.md](../crowded-links.md), 2 to 4 of the 400 seeds fail.

@@ -10,7 +10,7 @@ Status: open
 
 **Fix.** None was tried. Resetting at 5 s would meet the deadline, and lose streams that have a path.
 
-**Test.** `seeds::known_issues::a_stream_on_a_long_path_resumes_within_5_seconds`. A wait beyond 5 s and ten round trips fails every run.
+**Test.** The count of its class in `seeds.rs`. A wait beyond 5 s and ten round trips fails every run.
 
-About 1 in 30,000 seeds fails that way, or outside this class, all at 600 ms or more. `seeds::known_issues::no_delay_on_a_long_path_fails_a_run` has five. In 540013934 and 550059076, a stream at 128 kbit/s
+About 1 in 30,000 seeds fails that way, or outside this class, all at 600 ms or more. `seeds::known_issues::few_delays_exceed_the_bounds_of_their_classes` has five. In 540013934 and 550059076, a stream at 128 kbit/s
 waited 11 to 12 s; both now pass, by a change of timing only. In 540012320 and 550044060, a session needs a build although the simulator counted a standby, which was not traced. 550061696 is [failover-69](failover-69.md), with a wait of 17 s.

@@ -13,6 +13,6 @@ idle connections were found dead one after another, and each cost a detection of
 
 **Fix.** None. The changes for [failover-73](failover-73.md) left the count at 26. Streams that [failover-70](failover-70.md) no longer loses are late instead, which raised it to 37.
 
-**Test.** `seeds::known_issues::data_flows_within_5_seconds_of_a_degradation`. With four relays or more, a wait beyond 15 s, or an interruption beyond 5 s, fails every run.
+**Test.** The count of its class in `seeds.rs`. With four relays or more, a wait beyond 15 s, or an interruption beyond 5 s, fails every run.
 
 **Bulk connections found in turn.** Seed 43916 has three relays, an RTT of 700 ms and a relay whose bulk connections are dead. Four were found one after another, and data waited 20 s. A relay that loses a link to a stalled bulk connection now sends a keepalive on those of its other links. `seeds::scenarios_that_once_failed_keep_every_promise` fails without that. The other delays of this class remain.

@@ -326,3 +326,26 @@ fn status_summarizes_many_services() {
     assert!(status.starts_with("client-0: connected") && status.lines().count() < 24, "{status}");
     assert!(read_status(&["--all"]).contains("service-1196.weir"));
 }
+
+mod known_issues {
+    use super::*;
+
+    /// See `journal/client-services.md`.
+    #[test]
+    #[should_panic(expected = "the client has saved a service of another group")]
+    fn client_saves_only_the_services_of_its_groups() {
+        let fixture = Fixture::start(&[]);
+        let path = &fixture.network.topology;
+        let mut topology: toml::Table = fs::read_to_string(path).unwrap().parse().unwrap();
+        topology["policy"] = vec![toml::toml! { groups = ["technicians"] services = ["app"] }].into();
+        fs::write(path, topology.to_string()).unwrap();
+        assign_host(&fixture, "pay.example", "other");
+        fixture.client.get_status();
+        let state = weir_directory::StateDirectory::new(fixture.client.config.with_file_name("state"));
+        let load_directory = || state.load_directory(&state.load_identity().unwrap().unwrap()).unwrap().unwrap();
+        let version = fixture.network.get_node("controller-0").read_metric("weir_controller_directory_version");
+        wait_until("the client has saved the directory", || load_directory().version() >= version as u64);
+        let has_service = load_directory().contents().services.get("other").is_some();
+        assert!(!has_service, "the client has saved a service of another group");
+    }
+}
