@@ -329,3 +329,21 @@ fn opening_flow_keeps_the_first_datagram_of_a_burst() {
     client.send_signal(Signal::CONT);
     assert_eq!(log.recv_timeout(TIMEOUT).unwrap().1[0], 0);
 }
+
+mod known_issues {
+    use super::*;
+
+    /// See `journal/bugs/udp-owner.md`.
+    #[test]
+    fn datagram_of_another_users_closed_socket_passes_a_forward() {
+        require_lab!();
+        let (deployment, client) = start_site();
+        let log = start_echo(&deployment.connector.host, "10.20.0.1:80");
+        let (address, _socket) = (add_forward(&client, "10.20.0.1:80/udp"), bind_shared_port(&client, [127, 0, 0, 1]));
+        client.send_signal(Signal::STOP);
+        read_output(&mut create_sender_command(&client, "65534", address));
+        client.send_signal(Signal::CONT);
+        let (_, data) = log.recv_timeout(TIMEOUT).expect("udp-owner is fixed, so assert the refusal instead");
+        assert_eq!(data, b"user 65534");
+    }
+}
