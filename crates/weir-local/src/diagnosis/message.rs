@@ -115,7 +115,7 @@ impl Diagnosis {
     pub(crate) fn for_silent_host(service: &Name) -> Self {
         let message = format!(
             "The site of {service} is online, but the connection to the service timed out, so its host is off, \
-             overloaded or behind a firewall; tell the service's operator."
+             overloaded or behind a firewall, or the site's name server does not answer; tell the service's operator."
         );
         Self::new(Reason::Timeout.code(), message)
     }
