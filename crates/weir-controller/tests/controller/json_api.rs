@@ -58,6 +58,11 @@ impl Api {
         self.send_delayed_request(root, token, line, body, async {}).await
     }
 
+    async fn connect(&self) -> tokio_rustls::client::TlsStream<TcpStream> {
+        let socket = TcpStream::connect(self.network.addresses[0]).await.unwrap();
+        self.connector.connect("controller.test".try_into().unwrap(), socket).await.unwrap()
+    }
+
     /// Runs `delay` between the TLS handshake and the request, as if the controller had been paused.
     pub async fn send_delayed_request(
         &self,
@@ -67,14 +72,14 @@ impl Api {
         body: Value,
         delay: impl Future<Output = ()>,
     ) -> (u16, Value) {
-        let socket = TcpStream::connect(self.network.addresses[0]).await.unwrap();
-        let mut stream = self.connector.connect("controller.test".try_into().unwrap(), socket).await.unwrap();
+        let mut stream = self.connect().await;
         delay.await;
         let (line, body) =
             (line.replacen(' ', &format!(" {root}"), 1), if body.is_null() { String::new() } else { body.to_string() });
         let headers =
             format!("Host: controller.test\r\nAuthorization: Bearer {token}\r\nContent-Length: {}", body.len());
         stream.write_all(format!("{line} HTTP/1.1\r\n{headers}\r\n\r\n{body}").as_bytes()).await.unwrap();
+        stream.flush().await.unwrap();
         let mut response = String::new();
         stream.read_to_string(&mut response).await.unwrap();
         let body = response.split_once("\r\n\r\n").unwrap().1;
@@ -222,19 +227,19 @@ async fn delayed_request_does_not_undo_a_later_command() {
 
 #[tokio::test]
 async fn repeated_staff_list_returns_the_tokens_of_a_lost_reply_once() {
-    let mut api = Api::start().await;
-    let (token, mut relay) = (api.add_token("portal --role owner").await, api.network.add_node("relay-0").await);
-    let body = json!({ "technicians": [{ "name": "ada", "groups": ["field"] }] });
-    // The reply waits for the relay, which does not poll.
-    let is_abandoned = tokio::select! {
-        biased;
-        () = wait_until("the list is applied", async || api.network.get_state("ada").await == "invited") => true,
-        _ = api.send_request(&token, "PUT staff", body.clone()) => false,
-    };
-    api.network.stop_replica(0).await;
-    api.network.start_replica(0).await;
-    relay.synchronize_directory().await;
+    // The reply exceeds the sockets' buffers, so it cannot be written out unless it is read.
+    const JOINER_COUNT: usize = 30_000;
+    let api = Api::start().await;
+    let token = api.add_token("portal --role owner").await;
+    let rows = (0..JOINER_COUNT).map(|index| json!({ "name": format!("{index:064}"), "groups": ["field"] }));
+    let body = json!({ "technicians": Vec::from_iter(rows) });
+    let (mut stream, text) = (api.connect().await, body.to_string());
+    let headers = format!("Authorization: Bearer {token}\r\nContent-Length: {}", text.len());
+    stream.write_all(format!("PUT /api/v1/staff HTTP/1.1\r\n{headers}\r\n\r\n{text}").as_bytes()).await.unwrap();
+    stream.flush().await.unwrap();
+    stream.read_u8().await.unwrap();
+    drop(stream);
     let reply = api.require_success(&token, "PUT staff", body.clone()).await;
-    assert!(!is_abandoned || reply["tokens"][0]["name"] == "ada", "{reply}");
+    assert_eq!(reply["tokens"].as_array().unwrap().len(), JOINER_COUNT);
     assert_eq!(api.require_success(&token, "PUT staff", body).await["tokens"], json!([]));
 }

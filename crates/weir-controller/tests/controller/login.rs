@@ -278,6 +278,8 @@ async fn renewal_that_moves_to_another_replica_uses_no_token_twice() {
     network.run_admin("link ada 1").await.unwrap();
     let mut ada = provider.sign_in(&network, "1", "ada").await.unwrap();
     let select_replica = |node: &Node, index: usize| {
+        // The cached directory's addresses would come first.
+        let _ = fs::remove_file(node.state_directory.path().join("directory"));
         let controllers = vec![network.addresses[index].to_string()];
         node.state_directory.save_identity(&weir_directory::Identity { controllers, ..node.identity.clone() }).unwrap();
     };
