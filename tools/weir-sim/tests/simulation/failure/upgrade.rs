@@ -302,3 +302,34 @@ fn every_relay_uses_the_old_process_again_after_a_failed_upgrade() -> TestResult
     }
     Ok(())
 }
+
+/// The stream completes at the connector while its client hears nothing.
+#[test]
+fn an_upgrade_keeps_the_lease_of_a_service_whose_stream_has_ended() -> TestResult {
+    let (mut simulation, client) = start_simulation(create_strict_topology(6), 1)?;
+    simulation.expectation = Expectation::Safety;
+    simulation.edit_directory(|contents| {
+        let name = weir_sim::get_service_name(0);
+        let mut service = contents.services.get(name.as_str()).unwrap().clone();
+        service.roaming_timeout = Some(seconds(3600));
+        contents.services.insert(name, service);
+    })?;
+    simulation.run_for(seconds(2))?;
+    let mut plan = StreamPlan::keystrokes(client, 0, seconds(5), 2);
+    plan.service.source = Source::Bytes(0);
+    (plan.service.closes_after_eof, plan.client.closes_after_eof) = (false, false);
+    let handle = simulation.add_stream(plan);
+    run_until(&mut simulation, seconds(20), |it| {
+        it.get_stream(handle).client.as_ref().is_some_and(|end| end.sent_bytes > 1)
+    })?;
+    simulation.inject_fault(Fault::Cut(client, Direction::Inbound))?;
+    simulation.run_for(seconds(6))?;
+    let outcomes: Vec<_> = simulation.get_stream(handle).ends().map(|end| end.outcome).collect();
+    assert_eq!(outcomes, [None, Some(Outcome::Complete)]);
+    let connector = get_connector(&simulation);
+    upgrade_connector(&mut simulation, connector)?;
+    simulation.schedule_fault(seconds(40), Fault::Recover(client));
+    simulation.run_until_closed(seconds(90))?;
+    assert!(simulation.get_stream(handle).is_complete());
+    Ok(())
+}

@@ -24,7 +24,7 @@ impl Engine {
             next_stream_index,
             state,
             lease,
-            ended_lease: _,
+            ended_lease,
             channels,
             deferred,
             last_break,
@@ -86,7 +86,7 @@ impl Engine {
         Some(TransportSnapshot {
             id: *id,
             state,
-            lease: lease.duration(),
+            lease: if session.has_unacknowledged_end() { lease.max(ended_lease) } else { lease }.duration(),
             last_break: *last_break,
             has_unacknowledged_end: session.has_unacknowledged_end(),
             channels: channels.iter().map(capture).collect(),
@@ -130,7 +130,12 @@ impl Engine {
         (session.urgent_end, session.signal_end) = (end, end);
         session.last_end_offset = if *has_unacknowledged_end { end } else { 0 };
         session.deferred = DeferredSignals::restore_refusals(refusals)?;
-        (session.lease, session.last_break) = ((*lease).into(), *last_break);
+        // With an unacknowledged `End`, `lease` may be that stream's, which must not become the default of others.
+        (session.lease, session.ended_lease) = match has_unacknowledged_end {
+            true => (session.lease.min((*lease).into()), (*lease).into()),
+            false => ((*lease).into(), session.ended_lease),
+        };
+        session.last_break = *last_break;
         let create_outage = |cause, failed_at| Outage { cause, failed_at, noticed_at: now, answered_at: Instant::ZERO };
         session.state = match state {
             StateSnapshot::Connecting => SessionState::Connecting,
