@@ -62,7 +62,7 @@ struct RelayState {
     shortage: Option<ShortageReport>,
     /// By its last gossip, it reaches too few relays for a path. Its links stay, so that it can say when that ends.
     is_isolated: bool,
-    /// The check has asked for a dial, which has not started.
+    /// A dial is to start whatever the backoff, for the check or in place of a stale one.
     needs_check_dial: bool,
     /// The lowest RTT of its first link, and how much longer that link's last ping took.
     delays: (Duration, Duration),
@@ -337,7 +337,7 @@ impl Attachments {
         let is_settled = selected.iter().all(|name| self.relays[name].is_attached());
         let is_complete = is_settled && selected.len() >= relay_count.min(self.relays.len());
         self.check_at = if is_complete { now + SETTLED_CHECK_INTERVAL } else { now };
-        let mut has_changed = false;
+        let mut has_changed = self.replace_stale_dial(now);
         // A relay's status lists this connector while any of its workers has a link, so every worker needs one.
         let in_use =
             self.relays.iter().filter(|(_, it)| it.needs_check_dial || (!it.is_draining && it.has_usable_link()));
@@ -356,6 +356,23 @@ impl Attachments {
             is_listed || relay.links.iter().any(Option::is_some)
         });
         has_changed
+    }
+
+    /// Every relay may have a pending dial from an address that this host has lost. While none has a link, one of those is
+    /// replaced at a time. The oldest runs until its own timeout, as a slow network needs. Returns whether one must close.
+    fn replace_stale_dial(&mut self, now: Instant) -> bool {
+        if self.relays.values().any(|relay| relay.has_usable_link() || relay.needs_check_dial) {
+            return false;
+        }
+        let get_dial_time = |relay: &RelayState| Some(relay.links.iter().flatten().next()?.created_at);
+        let mut dials: Vec<_> = self.relays.values_mut().filter_map(|it| Some((get_dial_time(it)?, it))).collect();
+        dials.sort_by_key(|&(created_at, _)| created_at);
+        let rtt = self.region_rtts.values().min().copied().unwrap_or(UNKNOWN_RTT);
+        let is_due = dials.last().is_some_and(|&(created_at, _)| now - created_at >= 2 * SLOW_DIAL + 4 * rtt);
+        let Some((_, relay)) = dials.get_mut(1).filter(|_| is_due) else { return false };
+        relay.links.iter_mut().flatten().for_each(|link| link.must_close = true);
+        relay.needs_check_dial = true;
+        true
     }
 
     /// The nearest relays carry the most, so each relay's own links are spread first. Returns whether any was missing.

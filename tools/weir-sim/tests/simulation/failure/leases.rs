@@ -699,3 +699,19 @@ fn a_killed_clients_successor_ends_its_streams_at_any_time_within_their_lease() 
     assert_eq!(list_outcomes(&simulation, connector), create_resets(Reason::ClientRestarted));
     Ok(())
 }
+
+/// Its pending dials are from the old address too.
+#[test]
+fn streams_survive_a_site_that_returns_with_a_new_address_within_a_lease_of_10_seconds() -> TestResult {
+    for (seed, relay_count) in (0..9).zip([3, 6, 12].into_iter().cycle()) {
+        let mut topology = create_topology(relay_count);
+        topology.connector_config.roaming_timeout = Some(seconds(10));
+        let (mut simulation, _) = start_workload(topology, create_access_link(), seed)?;
+        let connector = simulation.topology().select_hosts(Role::Connector)[0];
+        simulation.inject_fault(cut(connector))?;
+        simulation.run_for(seconds(4 + seed / 3))?;
+        simulation.inject_fault(Fault::ChangeAddress(connector))?;
+        assert_complete_after_recovery(&mut simulation, &format!("seed {seed}"))?;
+    }
+    Ok(())
+}
