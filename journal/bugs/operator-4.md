@@ -8,7 +8,7 @@ Found by a model tester.
 
 **Cause.** Relays and controllers sent a delta from a version that they had never had, and the client asked for the same again.
 
-**Fix.** After a delta with a wrong hash, it asks for the whole directory.
+**Fix.** After a delta with a wrong hash, it asks a relay or a controller for the whole directory. The first fix missed the renewal, which is how a laptop learns of new relay keys: its next one now asks for the whole.
 
 **Cost.** A relay can make a client fetch that.
 

@@ -23,6 +23,8 @@ use crate::{
 const RECEIPT_FILE: &str = "renewal";
 /// Holds [`Grant::sealed_session`].
 const SESSION_FILE: &str = "login-session";
+/// Exists after a delta did not apply, since a restoration has lost the cached directory.
+const LOST_DIRECTORY_FILE: &str = "directory-lost";
 const RENEW_TIMEOUT: Duration = Duration::from_secs(30);
 /// How often the clock and the cached directory are checked. It spreads the renewals after a key rotation.
 const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(300);
@@ -149,7 +151,8 @@ async fn request_renewal(
     controllers: Vec<String>,
 ) -> Result<Renewal, Error> {
     let directory = state_directory.load_directory(identity).ok().flatten();
-    let held_version = directory.as_ref().map_or(0, Directory::version);
+    let is_lost = state_directory.path().join(LOST_DIRECTORY_FILE).exists();
+    let held_version = directory.as_ref().filter(|_| !is_lost).map_or(0, Directory::version);
     let mut client = Client::for_node(dialer, identity, directory.as_ref());
     client.addresses.retain(|address| !controllers.contains(address));
     client.addresses.splice(..0, controllers);
@@ -252,12 +255,12 @@ fn save_identity_files(renewal: Renewal) -> Result<Identity, Error> {
         let (cached, root) =
             (state_directory.load_directory(&identity).ok().flatten(), KeyChain::new(identity.chain.root()));
         let scope = identity.credential().role.into();
+        let _ = std::fs::remove_file(state_directory.path().join(LOST_DIRECTORY_FILE));
         match update.unpack().and_then(|update| Directory::apply_update(cached.as_ref(), &root, scope, update)) {
             Ok(directory) => state_directory.save_directory(&directory)?,
             Err(DirectoryError::NotNewer { .. }) => {}
             Err(error) if cached.is_none() => return Err(error.into()),
-            // A restoration has lost the cached directory. The client asks for a whole one when it next needs any.
-            Err(DirectoryError::HashMismatch) => {}
+            Err(DirectoryError::HashMismatch) => state_directory.save_file(LOST_DIRECTORY_FILE, &())?,
             Err(error) => tracing::warn!(event = "directory_refused", %error),
         }
     }

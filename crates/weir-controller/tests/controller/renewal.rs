@@ -168,6 +168,12 @@ async fn client_whose_directory_a_restoration_has_lost_fetches_a_whole_one() {
     network.restore_disk(Some("backup")).await;
     network.run_admin("skip-catch-up").await.unwrap();
     assert!(fetch(&ada).await.contents().services.get("wiki").is_none());
+
+    ada.state_directory.save_directory(&ada.directory).unwrap();
+    for _ in 0..2 {
+        ada.renew_identity().await.unwrap();
+    }
+    assert!(Node::load(ada.state_directory).directory.contents().services.get("wiki").is_none());
 }
 
 #[tokio::test]
