@@ -8,8 +8,8 @@ Found by a model tester.
 
 **Cause.** A replaced credential counted as a revoked admin.
 
-**Fix.** Only `revoke` voids an admin's tokens, also those of the replaced credential.
+**Fix.** The Recovery steps and the error ask for a new name, which keeps every token. Under the old name, `recover` lists the void ones.
 
-**Cost.** A stolen credential needs `revoke`, as the manual now says.
+**Failed attempt.** Keeping the tokens of a replaced credential also kept those of a stolen one, which a model tester showed. It was undone.
 
-**Test.** `recovery::admin_credential_that_is_replaced_offline_keeps_its_tokens_until_a_revocation`.
+**Test.** `recovery::offline_admin_keeps_the_tokens_under_a_new_name_and_reports_them_void_under_the_old_one`.

@@ -1,6 +1,6 @@
 # operator-6: a replica with a slow clock expires the directory
 
-Status: fixed
+Status: partly fixed
 
 Found by a model tester.
 
@@ -8,8 +8,10 @@ Found by a model tester.
 
 **Cause.** It signed its own time plus `directory_lifetime`.
 
-**Fix.** A directory is never dated before its predecessor.
+**Fix.** A start no longer shortens a directory to a time before its issue. A command at that replica still signs an expired one.
 
-**Cost.** After a clock has been ahead, directories last that much longer until real time reaches it.
+**Failed attempt.** Never dating a directory before its predecessor kept one forward step of a clock in every later directory, and made all nodes renew every 5 minutes. A model tester showed it, and it was undone.
 
-**Test.** `recovery_tests::replica_with_a_slow_clock_signs_no_directory_that_expires_sooner`.
+**Cost.** After a clock was ahead by more than `directory_lifetime`, the next change corrects the directory, and a restart does not.
+
+**Test.** `maintenance::tests::directory_is_shortened_for_a_lower_lifetime_and_not_for_a_slow_clock`.

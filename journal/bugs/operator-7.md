@@ -10,6 +10,8 @@ Found by a model tester.
 
 **Fix.** The newest batch sets the time, and a time more than 5 s ahead of the controller's counts as the present.
 
+That alone put a process before its predecessor if either clock was behind at its start, which a model tester showed. So a running process that appears follows the known ones, as `access::process_that_started_with_a_slow_clock_follows_its_predecessor` checks.
+
 **Cost.** A clock that stays ahead can give a short false gap at a restart.
 
 **Test.** `access::process_that_started_with_a_fast_clock_hides_no_later_one`.

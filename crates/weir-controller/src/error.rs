@@ -27,7 +27,7 @@ pub enum Error {
     )]
     DivergedKeys,
     #[error(
-        "there is no admin credential at {0}; set admin.credential, or, if it is lost, run `weir admin add-admin NAME \
+        "there is no admin credential at {0}; set admin.credential, or, if it is lost, run `weir admin add-admin NEW_NAME \
          --offline --output {0}` beside `network-key`; `weir admin init` creates a new network"
     )]
     NoAdminCredential(PathBuf),

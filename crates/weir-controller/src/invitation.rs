@@ -245,16 +245,8 @@ impl Transaction<'_> {
 
     /// Voids the unused tokens that a revoked admin has received, and returns their names.
     pub fn void_tokens_of_revoked_admins(&mut self) -> Vec<Name> {
-        let (contents, accounts, now) = (self.contents.clone(), self.accounts.clone(), self.now);
-        // A credential that was signed offline replaces a lost one, and nobody has revoked the admin.
-        let is_replaced = |issuer: &Name, generation: u64| {
-            accounts
-                .get(issuer)
-                .is_some_and(|it| it.get_active_kind() == Some(Kind::Admin) && it.revocation_version <= generation)
-        };
-        let is_revoked = |(issuer, generation): &(Name, u64)| {
-            contents.is_revoked(issuer, *generation) && !is_replaced(issuer, *generation)
-        };
+        let (contents, now) = (self.contents.clone(), self.now);
+        let is_revoked = |(issuer, generation): &(Name, u64)| contents.is_revoked(issuer, *generation);
         let is_orphaned =
             |it: &Invitation| it.used_generation.is_none() && it.expires_at > now && it.issuers.iter().any(is_revoked);
         let mut names = Vec::new();

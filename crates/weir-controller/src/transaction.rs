@@ -212,11 +212,9 @@ impl<'a> Transaction<'a> {
             || self.authority.oldest_key_index != head.oldest_key_index
             || self.authority.controllers != head.controllers;
         if is_first || has_new_head || self.contents != *base.contents() {
-            // A replica whose clock is behind must not replace a valid directory by one that has expired.
-            let (version, issued_at) = (self.entry.version, self.now.max(head.issued_at));
-            let expires_at = issued_at + self.config.directory_lifetime.as_secs();
+            let (version, expires_at) = (self.entry.version, self.now + self.config.directory_lifetime.as_secs());
             let signed =
-                self.authority.sign_changes(Some(&base.directory), &self.contents, version, issued_at, expires_at);
+                self.authority.sign_changes(Some(&base.directory), &self.contents, version, self.now, expires_at);
             let update =
                 if is_first { signed.create_update(0, Scope::Full) } else { signed.create_delta(&base.directory) };
             self.entry.directory.push(update);

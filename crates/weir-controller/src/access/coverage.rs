@@ -74,7 +74,7 @@ impl History {
                 _ => {}
             }
         }
-        let (start, last_period) = (self.sources.last().map(|it| it.complete_until), self.periods.last());
+        let (start, last_period) = (self.sources.iter().map(|it| it.complete_until).max(), self.periods.last());
         // The connector may have been enrolled since its last batch.
         let enrolled_at =
             last_period.filter(|_| start.is_none() || self.periods.len() > 1).map_or(0, |it| it.enrolled_at);

@@ -186,8 +186,13 @@ async fn advance_source(connection: &mut AnyConnection, connector: &Name, batch:
     let stored_sequence = get_unsigned(&source, "end_sequence")? as i64;
     let stored_until = get_unsigned(&source, "complete_until")? as i64;
     if let Some(Coverage::Since(time)) = batch.coverage {
-        let query = create_query("INSERT INTO access_coverage VALUES ($1, $2, $3, $4) ON CONFLICT DO NOTHING");
-        query.bind(limit_time(time)).bind(limit_time(batch.process / 1000)).execute(&mut *connection).await?;
+        // A process that appears and still runs follows the known ones, even if either clock is behind.
+        let query = create_query(
+            "INSERT INTO access_coverage SELECT $1, $2, $3, COALESCE(MAX(started_at) + 1, $4) FROM access_coverage \
+             WHERE connector = $1 AND started_at >= $4 AND $5 = 0 ON CONFLICT DO NOTHING",
+        );
+        let query = query.bind(limit_time(time)).bind(limit_time(batch.process / 1000));
+        query.bind(i64::from(batch.is_final)).execute(&mut *connection).await?;
     }
     if first_sequence > stored_sequence {
         let resumed_at = batch.entries.first().map_or(batch.complete_until, |entry| entry.recorded_at);

@@ -10,6 +10,7 @@ use crate::{
     account::{Account, AdminRole, Device, Kind},
     controller::Controller,
     enrollment::NewDevice,
+    entry::Recovery,
     error::{Error, refuse_input},
     snapshot::Snapshot,
     transaction::{Transaction, WriteMode},
@@ -117,6 +118,14 @@ impl Transaction<'_> {
                 name,
                 NewDevice { kind, groups, name: None, generation, keys, is_replacement: true, is_signed_in: false },
             );
+            // A certificate that was signed offline revokes the name's earlier one, which may be stolen.
+            let voided_count = self.void_tokens_of_revoked_admins().len();
+            if voided_count > 0 && self.base.recovery.as_ref().is_some_and(|it| self.is_recent(it.recorded_at)) {
+                let description = format!(
+                    "unused tokens from the replaced credential of {name}, which are void: {voided_count}; `sync` issues new ones"
+                );
+                self.record_recovery(Recovery { not_restored: vec![description], ..Recovery::default() });
+            }
         }
         let account = Arc::make_mut(self.accounts.get_mut(name).expect("an enrolled admin has an account"));
         account.role = Some(certificate.get_role());

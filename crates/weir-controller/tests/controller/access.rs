@@ -258,6 +258,22 @@ async fn restoration_leaves_a_gap_before_a_process_of_version_0_3_0() {
     );
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn process_that_started_with_a_slow_clock_follows_its_predecessor() {
+    let database = PostgreSql::start(reserve_address());
+    for url in [None, Some(database.get_url())] {
+        let network = Network::start_with(1, |config| config.database = url).await;
+        let mut process = Process { started_at_ms: (get_unix_seconds() + 1) * 1000, ..Process::start(&network).await };
+        let (coverage, stopped_at) = (Some(Coverage::SinceEnrollment), process.started_at_ms);
+        let batch = AccessBatch { coverage, is_final: true, ..process.create_batch(0, Vec::new()) };
+        process.send_batch(&batch).await.unwrap();
+        process.started_at_ms -= 600_000;
+        let batch = process.create_batch(0, vec![process.create_stream(601, "ada", "ssh", false)]);
+        process.send_batch(&AccessBatch { coverage: Some(Coverage::Since(stopped_at)), ..batch }).await.unwrap();
+        assert_eq!(list_outcomes(&network, "").await, ["open null"]);
+    }
+}
+
 fn limit_rows(config: &mut weir_controller::ControllerConfig) {
     (config.access_retention, config.max_access_records) = (Duration::from_secs(2), NonZeroU64::new(2).unwrap());
 }

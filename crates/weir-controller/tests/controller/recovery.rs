@@ -314,20 +314,19 @@ async fn admins_who_were_added_after_the_backup_are_listed_and_are_no_leavers() 
 }
 
 #[tokio::test]
-async fn admin_credential_that_is_replaced_offline_keeps_its_tokens_until_a_revocation() {
+async fn offline_admin_keeps_the_tokens_under_a_new_name_and_reports_them_void_under_the_old_one() {
     let mut network = Network::start().await;
     let mut relay = network.add_node("relay-0").await;
     let tokens = [network.invite("ada").await, network.invite("bo").await];
     restore_and_recover(&mut network, &mut relay, None).await;
     fs::remove_file(network.get_path("admin")).unwrap();
     assert!(network.run_admin("status").await.unwrap_err().contains("--offline"));
-    network.run_admin("add-admin admin --offline --output @admin").await.unwrap();
-    network.run_admin("add-admin grace --output @grace").await.unwrap();
+    network.run_admin("add-admin grace --offline --output @admin").await.unwrap();
     network.run_admin("revoke --force cy").await.unwrap();
     network.enroll(&tokens[0], "ada").await.unwrap();
-    let mut context = network.create_admin_context();
-    context.admin.credential = Some(network.get_path("grace"));
-    network.run_admin_as(&context, "revoke admin").await.unwrap();
+    fs::remove_file(network.get_path("admin")).unwrap();
+    network.run_admin("add-admin admin --offline --output @admin").await.unwrap();
+    assert!(network.run_admin("recover").await.unwrap().contains("which are void: 1"));
     assert_eq!(get_refusal(network.enroll(&tokens[1], "bo").await), Refusal::TokenExpired);
 }
 
