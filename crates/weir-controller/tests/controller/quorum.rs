@@ -21,6 +21,10 @@ async fn add_relays(network: &Network) -> Vec<Node> {
 /// Revokes `name` through replica 0 while `relays` poll, and returns whether the revocation is confirmed.
 async fn revoke_beside_polls(network: &Network, name: &str, relays: &mut [Node]) -> bool {
     join_all(relays.iter_mut().map(Node::synchronize_directory)).await;
+    // A controller expects a relay back only after a long poll, and the revocation may overtake the first one below.
+    for relay in relays.iter_mut() {
+        relay.poll_directory(Duration::from_millis(50)).await.unwrap();
+    }
     let polls = join_all(relays.iter_mut().map(async |relay| {
         loop {
             relay.poll_directory(Duration::from_millis(200)).await.unwrap();
