@@ -49,3 +49,5 @@ The time travels in the URL's query and in the spool file's name, so that versio
 ## Periods
 
 A period has the streams that were open in it ([console-3](bugs/console-3.md)). An index on every end would cost a fourth index entry for each row, and reading all earlier starts would scan the table. A partial index holds only open streams and those of 10 s or more. The shorter ones are found among the starts of the 10 s before the period.
+
+With 5.45 million rows in SQLite, one in 20 of them long, the scan of that index took 0.03 s for a period near the record's start, which is its worst case. That is the statement alone, on a busy machine. The run with 10 million rows was not finished, and PostgreSQL was not measured.
