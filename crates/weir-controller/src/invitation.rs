@@ -104,7 +104,8 @@ impl Transaction<'_> {
                 .flat_map(|it| &it.devices)
                 .filter(is_replaced)
                 .any(|it| it.keys.is_some() || !allow_reissue);
-            let needs_reenrollment = is_enrolled || self.is_revoked(name);
+            let is_dismissed = line.is_some() && self.find_renamed_account(name).is_some_and(|it| it.is_revoked);
+            let needs_reenrollment = is_enrolled || is_dismissed || self.is_revoked(name);
             let is_delivered = (account.iter().flat_map(|it| it.iter_valid_invitations(self.now)))
                 .any(|it| device.as_ref().is_none_or(|name| it.get_device_name() == *name) && self.is_delivered(it));
             if (needs_reenrollment && !allow_reenrollment) || (is_delivered && !needs_reenrollment && !allow_reissue) {

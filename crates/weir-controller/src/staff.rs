@@ -146,15 +146,18 @@ impl Transaction<'_> {
         Ok(SyncReply { is_applied: true, tokens, ..plan.reply })
     }
 
+    /// Returns the account whose user once had `name` as its `userName`. A list may lag a renaming or a removal.
+    pub fn find_renamed_account(&self, name: &Name) -> Option<&Account> {
+        self.get_account(self.base.scim.former_user_names.get(name).filter(|_| self.get_account(name).is_none())?)
+    }
+
     fn plan_sync<'a>(&self, staff: &'a [(Invitee, Kind, Vec<GroupId>)], allow_reinstatement: bool) -> Plan<'a> {
         let (mut plan, group_names) = (Plan::default(), GroupNames::new(&self.contents));
         let describe_groups = |groups: &[GroupId]| format!("groups [{}]", join_names(&group_names.get_names(groups)));
         let mut returning_count = 0;
         for (invitee @ Invitee { name, .. }, _, groups) in staff {
             // Two sources would undo each other's changes.
-            // The list may lag the provider's renaming or removal of a user.
-            let former = self.base.scim.former_user_names.get(name).filter(|_| self.get_account(name).is_none());
-            let former = former.and_then(|name| self.get_account(name));
+            let former = self.find_renamed_account(name);
             if self.resolve_managed_name(name).is_some() || former.is_some_and(|it| it.get_scim_id().is_some()) {
                 continue;
             }

@@ -255,9 +255,11 @@ impl Transaction<'_> {
         // The name of a deleted user does not pass to another subject.
         let is_available = |(name, it): &(Name, Account)| {
             // An earlier release stored no subject without single sign-on.
-            let deleted_id = self.base.scim.deleted_external_ids.get(name);
-            !it.is_revoked
-                || (it.get_subject().is_none() && deleted_id.is_none_or(|id| attributes["externalId"] == **id))
+            let is_same_person = match self.base.scim.deleted_external_ids.get(name) {
+                Some(id) => attributes["externalId"] == **id,
+                None => subject.is_none() || !it.is_deactivated(),
+            };
+            !it.is_revoked || (it.get_subject().is_none() && is_same_person)
         };
         match exact_name.as_ref().and_then(find_unmanaged).filter(is_available) {
             Some((name, account)) if account.get_subject().is_some() => Err(Failure::create_conflict(format!(

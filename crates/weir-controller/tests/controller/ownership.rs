@@ -145,7 +145,18 @@ async fn list_with_a_former_user_name_invites_nobody() {
     scim.send_request(&format!("DELETE {user}"), Value::Null).await;
     let reply = sync_rows(network, rows, "--yes").await.unwrap();
     assert_eq!((&reply["changes"], &reply["revoked"]), (&json!([]), &json!(["smith", "jones"])));
+    let reply = network.run_admin("invite --csv @staff.csv --json").await.unwrap();
+    assert!(!reply.contains("weir1"), "{reply}");
     assert_eq!(sync_rows(network, "jones,field", "--yes --reinstate").await.unwrap()["tokens"][0]["name"], "jones");
+}
+
+#[tokio::test]
+async fn name_of_a_deleted_user_without_an_external_id_passes_to_no_subject() {
+    let scim = Scim::start(None).await;
+    let user = scim.create_resource("Users", json!({ "userName": "ada" })).await;
+    scim.send_request(&format!("DELETE {user}"), Value::Null).await;
+    create_user(&scim, "ada", "other").await;
+    assert_eq!(scim.api.network.get_state("ada").await, "revoked");
 }
 
 #[tokio::test]
