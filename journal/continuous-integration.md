@@ -65,11 +65,11 @@ No whole run was made there. By the sums above, one test per CPU and one scenari
 |---|---|---|---|---|---|
 | A download behind an aborted one's backlog, after the link fell from 50 to 0.5 Mbit/s, never pauses for 3 s | 60 | 31 | 24 | 36 | Pause under 12 s |
 | A download after a handover to 700 ms takes under 30 s | 60 | 5 | 4 | 9 | Take under 45 s |
-| A download at 700 ms leaves a relay with 2% loss, without BBR | 60 | 22 | 22 | 30 | |
-| The same with BBR, unless it keeps half of its rate | 60 | 5 | 6 | 11 | |
+| A download at 700 ms leaves a relay with 2% loss, without BBR | 60 | 22 | 22 | 30 | Keep 3% of its rate |
+| The same with BBR, unless it keeps half of its rate | 60 | 5 | 6 | 11 | Keep 3% of its rate |
 | Twenty uploads behind one router get 60%, with keystroke p99 under 0.5 s | 30 | 11 | 8 | 15 | Get 50%, with p99 under 1 s |
 | No stream waits 5 s after a crash at 128 kbit/s | 400 | 2 | 4 | 8 | Wait under 11 s |
-| Scenarios that once exceeded their class's bound | 19 | 0 | 1 | 2, as at a4364f9b | Fail only by a delay |
+| Scenarios that once exceeded their class's bound | 18 | 0 | 1 | 1 | Fail only by a delay |
 
 The column for 9119623e is that commit with the day's first fixes, none of which touch rates. Each limit is about the 99th percentile of a binomial count at the mean of both columns. A limit may only fall.
 

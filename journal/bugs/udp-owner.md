@@ -29,4 +29,4 @@ connected from 127.0.0.1, and can choose that source by `IP_PKTINFO`.
 **A setting was tried, and undone.** In 9119623e, forwards and SOCKS5 carried no UDP without `allow_unverified_udp`. A client whose file had a
 UDP forward, as the released manual describes, then did not start at all, and whoever set the option had the same leak.
 
-**Test.** `networks::tun::flows::another_user_cannot_send_from_a_shared_udp_port` covers the fixed part. `known_issues::datagram_of_another_users_closed_socket_passes_a_forward` beside it asserts the open one.
+**Test.** `networks::tun::flows::another_user_cannot_send_from_a_shared_udp_port` covers the fixed part. `known_issues::forward_refuses_the_datagram_of_another_users_closed_socket` beside it is expected to fail.

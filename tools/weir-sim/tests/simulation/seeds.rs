@@ -56,10 +56,10 @@ fn scenarios_that_once_failed_keep_every_promise() {
     });
 }
 
-/// These had `journal/bugs/stuck-upload.md`, or an interruption after a drain.
+/// These had `journal/bugs/stuck-upload.md`, an interruption after a drain, or a delay behind a degraded relay.
 #[test]
 fn scenarios_that_once_stuck_or_interrupted_a_stream_keep_every_promise() -> TestResult {
-    [910107055, 910145197, 560017684].into_iter().try_for_each(|seed| run_scenario(seed, None, false).map(drop))
+    [19610, 910107055, 910145197, 560017684].into_iter().try_for_each(|seed| run_scenario(seed, None, false).map(drop))
 }
 
 fn assert_absent(issue: KnownIssue, seed: u64, roaming_timeout: Option<Duration>) -> TestResult {
@@ -159,32 +159,30 @@ mod known_issues {
     #[test]
     fn few_delays_exceed_the_bounds_of_their_classes() {
         let seeds = [
-            19610, 530071986, 560000590, 560002092, 560017596, 700040292, 700052862, 700090445, 700136302, 700144730,
+            530071986, 560000590, 560002092, 560017596, 700040292, 700052862, 700090445, 700136302, 700144730,
             700158766, 700160966, 700176142, 700192602, 540012320, 540013934, 550044060, 550059076, 550061696,
         ];
-        assert_failure_count(seeds, 2, "for more than 5 s", |seed| run_scenario(seed, None, false).map(drop));
+        assert_failure_count(seeds, 1, "for more than 5 s", |seed| run_scenario(seed, None, false).map(drop));
     }
 
     /// See `journal/bugs/late-break-report.md`.
     #[test]
     fn lost_credit_frames_delay_no_break_report() {
         let check = |seed| run_scenario(seed, None, false).map(drop);
-        assert_failure_count([910080463, 910087951], 2, "Client: no report of the far end's break", check);
+        assert_failure_count([910080463, 910087951], 1, "Client: no report of the far end's break", check);
     }
 
-    /// The fault falls on the entry relay of both sessions, so its link to the client stalls after that to the middle relay.
-    /// The stream resumes 16 ms late. See `journal/bugs/failover-119.md`.
+    /// The stream resumes 0.1 s late. See `journal/bugs/failover-119.md`.
     #[test]
     fn a_brief_crash_among_three_relays_interrupts_a_short_path_for_at_most_5_seconds() -> TestResult {
         let check = |seed| run_scenario(seed, None, false).map(drop);
-        assert_failure_count([530030900], 1, "interrupted for more than 5 s", check);
+        assert_failing_seeds([530030900], [530030900], "interrupted for more than 5 s", check);
         assert_absent(KnownIssue::DelayAmongThreeRelays, 530030900, Some(seconds(5)))
     }
 
     #[test]
-    #[should_panic(expected = "shows DelayAmongThreeRelays")]
-    fn scenarios_that_once_failed_have_no_delay_among_three_relays_with_their_own_lease() {
+    fn few_scenarios_that_once_failed_have_a_delay_among_three_relays_with_their_own_lease() {
         let check = |seed| assert_absent(KnownIssue::DelayAmongThreeRelays, seed, None);
-        FAILED_SEEDS.into_iter().try_for_each(check).unwrap();
+        assert_failure_count(FAILED_SEEDS, 6, "shows DelayAmongThreeRelays", check);
     }
 }

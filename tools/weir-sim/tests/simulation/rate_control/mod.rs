@@ -307,6 +307,7 @@ fn a_download_on_a_long_path_leaves_a_narrow_or_much_slower_relay() -> TestResul
 fn a_download_on_a_long_path_leaves_a_lossy_relay() {
     assert_failure_count(0..60, 30, "stayed with", |seed| {
         let (reasons, goodput_share) = list_long_path_moves(seed, Degradation::Loss { percent: 2 }, false)?;
+        assert!(goodput_share > 0.03, "goodput_share = {goodput_share}");
         assert!(!reasons.is_empty(), "the download stayed with {goodput_share} of its rate");
         Ok(())
     });
@@ -317,6 +318,7 @@ fn a_download_on_a_long_path_leaves_a_lossy_relay() {
 fn a_download_with_bbr_on_a_long_path_leaves_a_lossy_relay_or_keeps_half_of_its_rate() {
     assert_failure_count(0..60, 11, "stayed with", |seed| {
         let (reasons, goodput_share) = list_long_path_moves(seed, Degradation::Loss { percent: 2 }, true)?;
+        assert!(goodput_share > 0.03, "goodput_share = {goodput_share}");
         assert!(!reasons.is_empty() || goodput_share > 0.5, "the download stayed with {goodput_share} of its rate");
         Ok(())
     });
