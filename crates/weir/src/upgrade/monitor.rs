@@ -33,7 +33,10 @@ impl SignalThread {
     /// The caller must be the process's only thread. Those that it starts later inherit its mask.
     pub fn spawn() -> io::Result<Self> {
         let (sender, receiver) = mpsc::channel();
+        let own_sender = sender.clone();
         let thread = thread::Builder::new().name("signals".into()).spawn(move || {
+            // A connector that drains has dropped this value, and must still receive a second signal.
+            let _sender = own_sender;
             _ = receiver.recv();
             mask_signals(libc::SIG_BLOCK);
         })?;
@@ -43,7 +46,7 @@ impl SignalThread {
 
     /// When it returns, each signal has either been handled or stays pending for the monitor.
     pub fn join(self) {
-        drop(self.0);
+        _ = self.0.send(());
         _ = self.1.join();
     }
 }
