@@ -27,6 +27,7 @@ pub fn run_input(input: &[u8]) {
     }
     check_handshake_payload::<Introduction>(input);
     check_handshake_payload::<Acceptance>(input);
+    check_handshake_payload::<weir_proto::wire::Transfer>(input);
     let mut body = input;
     while let Ok(Some((message, _))) = read_message::<weir_proto::wire::Message>(&mut body) {
         assert_eq!(decode(&encode(&message)), Some(message));

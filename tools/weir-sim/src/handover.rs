@@ -103,7 +103,9 @@ impl Simulation {
     fn restore_sessions(&mut self, host: HostId) -> Result<Option<AddressMap>, Failure> {
         let (now, process) = (self.clock.now, &self.processes[host.0]);
         let (old, new) = (process.workers.start, process.successor.start);
-        let bytes = self.capture_snapshot(host).encode();
+        let mut snapshot = self.capture_snapshot(host);
+        snapshot.sessions.iter_mut().filter(|_| !self.hands_over_circuits).for_each(|session| session.circuits = None);
+        let bytes = snapshot.encode();
         let sessions = Snapshot::decode(&bytes).and_then(Snapshot::into_sessions);
         let sessions = sessions.map_err(|error| self.create_failure(error.to_string()))?;
         let mut addresses = AddressMap::new();

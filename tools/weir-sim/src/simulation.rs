@@ -61,6 +61,8 @@ pub struct Simulation {
     pub interceptor: Option<Interceptor>,
     /// The interceptor adds, drops or relabels cells, so the two ends of a link need not agree on its credit.
     pub has_forged_cells: bool,
+    /// Without it, a connector's successor gets no circuits, like one of a release before circuit transfers.
+    pub hands_over_circuits: bool,
     /// Credit and memory are checked after every step by default. The check visits all links of the node that ran.
     pub steps_per_conservation_check: u64,
     /// The load that each of these hosts reports. It does not slow the host.
@@ -111,6 +113,7 @@ impl Simulation {
             interceptor: None,
             has_forged_cells: false,
             has_raw_sockets: false,
+            hands_over_circuits: true,
             steps_per_conservation_check: 1,
             cpu_loads: BTreeMap::new(),
             server_cpu_percent: 0,

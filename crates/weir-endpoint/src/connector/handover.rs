@@ -77,9 +77,11 @@ impl StoppedConnector<'_, '_> {
         DirectoryState { version: shared.get_directory_version(), is_synchronized: shared.is_synchronized() }
     }
 
-    /// Calls `send` with each encoded snapshot and its sockets.
+    /// Calls `send` with each encoded snapshot and its sockets. A successor that lacks `accepts_circuits` cannot decode
+    /// a snapshot that has any.
     pub fn export_sessions<E>(
         &mut self,
+        accepts_circuits: bool,
         mut send: impl FnMut(&[u8], &[BorrowedFd<'_>]) -> Result<(), E>,
     ) -> Result<HandoverCounts, E> {
         self.workers.iter_mut().for_each(|worker| worker.prepare_capture());
@@ -91,7 +93,8 @@ impl StoppedConnector<'_, '_> {
                 && size < BATCH_SIZE
                 && let Some(handle) = handles.next()
             {
-                let session = worker.capture_session(&handle, &mut descriptors);
+                let mut session = worker.capture_session(&handle, &mut descriptors);
+                session.iter_mut().filter(|_| !accepts_circuits).for_each(|session| session.circuits = None);
                 size += session.as_ref().map_or(0, count_buffered_bytes);
                 sessions.extend(session);
             }

@@ -496,7 +496,8 @@ impl Connector {
     fn dial_link(&mut self, now: Instant, name: &Name, relay_worker_index: u8) -> Option<LinkId> {
         let directory = self.shared.get_directory()?;
         let dial = Dial::new(&directory, name, Some(relay_worker_index), None)?;
-        let dial = Dial { directory_head: Some(directory.get_signed_head()), ..dial };
+        let accepts_transfers = self.shared.is_standby.load(Relaxed);
+        let dial = Dial { directory_head: Some(directory.get_signed_head()), accepts_transfers, ..dial };
         let options = LinkOptions {
             credit: CreditPolicy::for_endpoint(),
             heartbeat_interval: SERVER_HEARTBEAT,

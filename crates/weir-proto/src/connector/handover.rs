@@ -2,7 +2,8 @@
 //!
 //! The successor attaches to the relays as a *standby*, which queues circuits and answers none. It restores the
 //! snapshots while the predecessor is stopped. Only when the predecessor has promised never to run again does it take
-//! over, so each offset is used by one process. Clients then build new circuits, and find their sessions' tokens.
+//! over, so each offset is used by one process. The last relays then [transfer](super::transfers) the circuits. A client
+//! whose circuits have lost cells builds new ones, and finds its session's token.
 
 use std::{
     collections::BTreeMap,
@@ -71,6 +72,7 @@ impl Connector {
             client_lease_limit,
             is_superseded,
             transport,
+            circuits,
         } = snapshot;
         let signed_credential: SignedCredential = credential.decode()?;
         let mut registry = self.shared.registry.lock();
@@ -106,6 +108,7 @@ impl Connector {
             (session.superseded_at, session.review_at) = (is_superseded.then_some(now), now);
             Ok(())
         })?;
+        circuits.iter().try_for_each(|circuits| self.restore_circuits(now, &handle, circuits))?;
         Ok(handle)
     }
 
@@ -120,6 +123,7 @@ impl Connector {
         if is_synchronized {
             self.shared.mark_synchronized();
         }
+        self.shared.inherited_circuits.lock().start_timeout(now);
         self.shared.is_standby.store(false, Relaxed);
         self.shared.attachments.lock().announce_takeover();
         self.shared.wake_workers();
@@ -148,10 +152,11 @@ impl ConnectorSession {
             client_process,
             client_lease_limit,
             superseded_at,
+            // See `capture_circuits`.
+            circuits: _,
             // These end with the process, or follow from the engine's state.
             address: _,
             number: _,
-            circuits: _,
             has_joined: _,
             last_used_at: _,
             review_at: _,
@@ -179,6 +184,7 @@ impl ConnectorSession {
             client_lease_limit: client_lease_limit.map(Lease::duration),
             is_superseded: superseded_at.is_some_and(|time| answered_at < time),
             transport,
+            circuits: self.capture_circuits(now),
         })
     }
 

@@ -127,7 +127,7 @@ impl Connector {
             capabilities: introduction.capabilities.intersect(Capabilities::SUPPORTED),
         };
         let (layer, reply) = responder.finish(&weir_directory::encode(&acceptance))?;
-        let worker_index = self.worker_index;
+        let (worker_index, position) = (self.worker_index, self.locate_circuit(attachment));
         let add_circuit = |session: &mut super::ConnectorSession| {
             if session.has_ended() {
                 return Err(Reason::Busy);
@@ -140,6 +140,7 @@ impl Connector {
                 worker_index,
                 link_key,
                 attachment,
+                position,
                 signed_credential,
                 subflow,
                 created_at,

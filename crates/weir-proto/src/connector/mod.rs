@@ -26,6 +26,7 @@ mod silent_links;
 mod statistics;
 mod sweeps;
 mod teardowns;
+mod transfers;
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -61,7 +62,7 @@ use crate::{
     endpoint::CircuitKey,
     handshake_queue::{HandshakeQueue, HandshakeRequest},
     link::{Attachment, CellSource, Connection, Fill, Incoming, LinkEvent, LinkId, LinkTable, Tuning},
-    wire::{CloseReason, CpuLoad, Lane, Notice, Payload, Reason, Teardown},
+    wire::{CloseReason, CpuLoad, Lane, Notice, Payload, Reason, TRANSFER_HOP_INDEX, Teardown},
 };
 
 const HANDSHAKE_COST: Duration = Duration::from_micros(250);
@@ -275,6 +276,7 @@ impl Connector {
         self.shared.synchronization.lock().update(now, directory.as_deref());
         self.update_observations(now);
         self.expire_unjoined_circuits(now);
+        self.shared.inherited_circuits.lock().remove_expired(now);
         self.shared.services.lock().admission.run_tick(now);
         self.shared.parking.lock().run_tick(now);
         self.sweeps.run_tick(now, &self.shared);
@@ -348,6 +350,9 @@ impl Node for Connector {
                     self.destroy_circuit(now, circuit, &self.shared.record_circuit_failure(Reason::IntegrityFailure))
                 }
             },
+            Incoming::Create { id, hop_index: TRANSFER_HOP_INDEX, handshake, account, .. } => {
+                self.handle_transfer(now, (link, id), account, handshake)?;
+            }
             Incoming::Create { id, hop_index, is_urgent, handshake, account } => {
                 self.handle_create(now, link, id, HandshakeRequest { account, hop_index, is_urgent }, handshake)?;
             }

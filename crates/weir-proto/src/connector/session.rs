@@ -24,6 +24,7 @@ use super::{
     parking::ParkingKey,
     shared::ClientState,
     statistics::SessionStatistics,
+    transfers::LinkPosition,
 };
 use crate::{
     Instant,
@@ -89,6 +90,7 @@ pub(super) struct SessionCircuit {
     pub worker_index: u8,
     pub link_key: LinkCircuitKey,
     pub attachment: Attachment,
+    pub position: Option<LinkPosition>,
     pub signed_credential: Arc<SignedCredential>,
     pub subflow: u32,
     pub created_at: Instant,
@@ -179,6 +181,11 @@ impl ConnectorSession {
     ) -> Result<(), Reason> {
         let mut run = self.engine.start_run(links, key, lane, cells)?;
         while let Some(body) = self.engine.read_body(key, &mut run)? {
+            if let Some(outage) = self.engine.sessions[self.key].outage()
+                && matches!(outage.cause.reason, Reason::ConnectorRestarting | Reason::ConnectorLinkLost)
+            {
+                self.shared.parking.lock().record_return(now, outage.failed_at);
+            }
             if self.engine.circuits[key].session.is_none() {
                 self.join_circuit(now, key)?;
                 if self.shared.is_draining() {
@@ -214,11 +221,6 @@ impl ConnectorSession {
         self.shared.unjoined_circuits.lock().remove(&(circuit.created_at, self.number, key));
         (self.signed_credential, self.has_joined) = (circuit.signed_credential.clone(), true);
         self.engine.add_subflow(self.key, key, circuit.subflow, now - circuit.created_at);
-        if let Some(outage) = self.engine.sessions[self.key].outage()
-            && matches!(outage.cause.reason, Reason::ConnectorRestarting | Reason::ConnectorLinkLost)
-        {
-            self.shared.parking.lock().record_return(now, outage.failed_at);
-        }
         // The handshake and this cell have crossed the path in both directions.
         self.engine.end_outage(now, self.key);
         self.evict_subflow(now, key);

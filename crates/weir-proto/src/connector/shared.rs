@@ -67,6 +67,7 @@ pub struct ConnectorShared {
     /// Tells this process from others of the same connector.
     pub(super) process: u64,
     pub(super) unjoined_circuits: Mutex<UnjoinedCircuits>,
+    pub(super) inherited_circuits: Mutex<super::transfers::InheritedCircuits>,
     pub(super) synchronization: Mutex<Synchronization>,
     directory: RwLock<Option<Arc<Directory>>>,
     directory_observer: OnceLock<DirectoryObserver>,
@@ -144,6 +145,7 @@ impl ConnectorShared {
             observations: Mutex::default(),
             process: config.predecessor.as_ref().map_or(now.as_micros(), |predecessor| predecessor.process),
             unjoined_circuits: Mutex::default(),
+            inherited_circuits: Mutex::default(),
             synchronization: Mutex::new(Synchronization::new(now, None)),
             directory: RwLock::new(directory),
             directory_observer: OnceLock::new(),

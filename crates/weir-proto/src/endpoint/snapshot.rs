@@ -1,15 +1,20 @@
 //! The format in which a connector process hands its sessions to its successor.
 //!
 //! Field and variant order is the encoding. These types are independent of the engine's, and a change to one needs a new
-//! [`FORMAT`] and a decoder for the previous one. Times are relative to the capture. No path, timer or estimate is
-//! stored: the successor measures them again, as after any outage.
+//! [`FORMAT`] and a decoder for the previous one. Times are relative to the capture. No timer or window is stored: the
+//! successor measures them again, as after any outage.
+//!
+//! The sessions' circuits follow in an optional section, which a successor gets only if it has asked for it.
 
 use std::{net::SocketAddr, time::Duration};
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 pub use serde_bytes::ByteBuf;
 
-use crate::wire::{PROTOCOL_VERSION, decode_prefix};
+use weir_directory::Name;
+
+pub use crate::onion::{DirectionSnapshot, LayerSnapshot};
+use crate::wire::{Lane, PROTOCOL_VERSION, decode_prefix};
 
 pub const FORMAT: u8 = 1;
 /// No sum of two offsets overflows.
@@ -43,15 +48,28 @@ impl Snapshot {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        weir_directory::encode(&(FORMAT, self))
+        let circuits: Vec<_> = self.sessions.iter().map(|session| &session.circuits).collect();
+        match circuits.iter().any(|it| it.is_some()) {
+            true => weir_directory::encode(&(FORMAT, self, circuits)),
+            false => weir_directory::encode(&(FORMAT, self)),
+        }
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, SnapshotError> {
         match bytes {
-            [FORMAT, body @ ..] => weir_directory::decode(body).ok_or(SnapshotError::Malformed),
+            [FORMAT, body @ ..] => Self::decode_body(body).ok_or(SnapshotError::Malformed),
             [format, ..] => Err(SnapshotError::UnknownFormat(*format)),
             [] => Err(SnapshotError::Malformed),
         }
+    }
+
+    fn decode_body(body: &[u8]) -> Option<Self> {
+        let (mut snapshot, rest): (Self, _) = postcard::take_from_bytes(body).ok()?;
+        if !rest.is_empty() {
+            let circuits = weir_directory::decode::<Vec<_>>(rest).filter(|it| it.len() == snapshot.sessions.len())?;
+            snapshot.sessions.iter_mut().zip(circuits).for_each(|(session, circuits)| session.circuits = circuits);
+        }
+        Some(snapshot)
     }
 
     /// Returns the sessions if this release can continue them.
@@ -89,6 +107,48 @@ pub struct SessionSnapshot {
     /// Another process of the client has said that `client_process` has ended, which has not answered since.
     pub is_superseded: bool,
     pub transport: TransportSnapshot,
+    /// It is encoded after all sessions.
+    #[serde(skip)]
+    pub circuits: Option<CircuitSetSnapshot>,
+}
+
+/// The circuits of a session that can continue if their last relays transfer them.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CircuitSetSnapshot {
+    /// A `Routing`.
+    pub routing: WireValue,
+    pub circuits: Vec<CircuitSnapshot>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CircuitSnapshot {
+    pub address: CircuitAddress,
+    /// The cells that the connector has received and sent on that link, by lane.
+    pub link_cell_counts: [[u64; Lane::ALL.len()]; 2],
+    pub layer: LayerSnapshot,
+    pub subflow: SubflowSnapshot,
+}
+
+/// A circuit's last relay, the values of its link's `Welcome`, and its id on that link.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct CircuitAddress {
+    pub relay: Name,
+    pub worker_index: u8,
+    pub token: u64,
+    pub id: u32,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SubflowSnapshot {
+    pub id: u32,
+    pub rtt: Duration,
+    /// These two count `Progress` messages.
+    pub sent_count: u64,
+    pub received_count: u64,
+    /// Of the oldest received one that has not been acknowledged. The client subtracts it from its next RTT sample.
+    pub unacknowledged_age: Option<Duration>,
+    /// The client waits for a `Progress`.
+    pub owes_reply: bool,
 }
 
 /// The part of a session that the stream engine has.

@@ -22,6 +22,7 @@ mod selection;
 mod table;
 #[cfg(test)]
 mod test_support;
+mod transfer;
 mod transmit;
 mod update_transfer;
 mod urgency;

@@ -88,8 +88,12 @@ impl<T: Copy> Link<T> {
         control.link_credit |= is_new;
         let frames = [
             control.welcome.take(),
-            (!std::mem::replace(&mut control.has_sent_capabilities, true))
-                .then_some(Frame::Capabilities(Capabilities::LINK)),
+            (!std::mem::replace(&mut control.has_sent_capabilities, true)).then_some(Frame::Capabilities(
+                Capabilities {
+                    has_transfers: self.dial.as_ref().is_some_and(|dial| dial.accepts_transfers),
+                    ..Capabilities::LINK
+                },
+            )),
             self.bulk.take_allocation(),
             control.pong.and_then(|_| self.bulk.receiver.take_confirmation()),
             control

@@ -41,8 +41,8 @@ impl Cipher {
 }
 
 pub(super) enum Key {
-    /// Boxed so that it does not enlarge the circuits that use AEGIS.
-    ChaCha20Poly1305(Box<LessSafeKey>),
+    /// Boxed so that it does not enlarge the circuits that use AEGIS. aws-lc does not return a key's secret.
+    ChaCha20Poly1305(Box<(LessSafeKey, [u8; 32])>),
     Aegis128L([u8; 16]),
     Aegis128X2([u8; 16]),
     Aegis128X4([u8; 16]),
@@ -54,7 +54,7 @@ impl Key {
         match cipher {
             Cipher::ChaCha20Poly1305 => {
                 let key = UnboundKey::new(&CHACHA20_POLY1305, secret).expect("a ChaCha20 key has 32 bytes");
-                Self::ChaCha20Poly1305(Box::new(LessSafeKey::new(key)))
+                Self::ChaCha20Poly1305(Box::new((LessSafeKey::new(key), *secret)))
             }
             Cipher::Aegis128L => Self::Aegis128L(half),
             Cipher::Aegis128X2 => Self::Aegis128X2(half),
@@ -62,11 +62,22 @@ impl Key {
         }
     }
 
+    /// Returns arguments with which [`Self::new`] gives this key.
+    pub fn export_secret(&self) -> (Cipher, [u8; 32]) {
+        let (cipher, half) = match self {
+            Self::ChaCha20Poly1305(key) => return (Cipher::ChaCha20Poly1305, key.1),
+            Self::Aegis128L(half) => (Cipher::Aegis128L, half),
+            Self::Aegis128X2(half) => (Cipher::Aegis128X2, half),
+            Self::Aegis128X4(half) => (Cipher::Aegis128X4, half),
+        };
+        (cipher, std::array::from_fn(|index| half.get(index).copied().unwrap_or(0)))
+    }
+
     /// Encrypts `message` in place and returns its tag. `nonce` must be below 2^96.
     pub fn seal(&self, nonce: u128, message: &mut [u8]) -> [u8; TAG_SIZE] {
         match self {
             Self::ChaCha20Poly1305(key) => {
-                let tag = key.seal_in_place_separate_tag(shorten_nonce(nonce), Aad::empty(), message);
+                let tag = key.0.seal_in_place_separate_tag(shorten_nonce(nonce), Aad::empty(), message);
                 tag.expect("a chunk is within the size limit").as_ref().try_into().expect("a Poly1305 tag has 16 bytes")
             }
             Self::Aegis128L(key) => Aegis128L::new(key, &nonce.to_le_bytes()).encrypt_in_place(message, &[]),
@@ -90,7 +101,7 @@ impl Key {
     pub fn open(&self, nonce: u128, message: &mut [u8], tag: &[u8; TAG_SIZE]) -> Result<(), IntegrityError> {
         let is_authentic = match self {
             Self::ChaCha20Poly1305(key) => {
-                key.open_in_place_separate_tag(shorten_nonce(nonce), Aad::empty(), tag, message).is_ok()
+                key.0.open_in_place_separate_tag(shorten_nonce(nonce), Aad::empty(), tag, message).is_ok()
             }
             Self::Aegis128L(key) => {
                 Aegis128L::new(key, &nonce.to_le_bytes()).decrypt_in_place(message, tag, &[]).is_ok()

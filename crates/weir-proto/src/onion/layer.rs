@@ -1,5 +1,7 @@
 //! One hop's layer.
 
+use serde::{Deserialize, Serialize};
+
 use super::{
     IntegrityError,
     cipher::{Cipher, Key},
@@ -37,6 +39,27 @@ pub enum Recipient {
 struct Direction {
     key: Key,
     cell_counts: [u64; Lane::ALL.len()],
+}
+
+/// A connector's layer, for its successor. The predecessor must seal nothing after the capture if that is restored.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LayerSnapshot {
+    /// The encoding of the [`Cipher`] in a handshake.
+    pub cipher_index: u8,
+    pub sealing: DirectionSnapshot,
+    pub opening: DirectionSnapshot,
+}
+
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DirectionSnapshot {
+    secret: [u8; 32],
+    pub cell_counts: [u64; Lane::ALL.len()],
+}
+
+impl std::fmt::Debug for DirectionSnapshot {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_struct("DirectionSnapshot").field("cell_counts", &self.cell_counts).finish_non_exhaustive()
+    }
 }
 
 /// Keeps the nonces of the two uses of a key apart.
@@ -104,6 +127,20 @@ impl Layer {
             opening: create_direction(opening_key),
             fragments: Vec::new(),
         }
+    }
+
+    pub(super) fn capture_snapshot(&self) -> LayerSnapshot {
+        let [sealing, opening] = [&self.sealing, &self.opening]
+            .map(|it| DirectionSnapshot { secret: it.key.export_secret().1, cell_counts: it.cell_counts });
+        LayerSnapshot { cipher_index: self.sealing.key.export_secret().0 as u8, sealing, opening }
+    }
+
+    /// Returns `None` if the cipher is unknown or a count is far beyond `MAX_CELL_COUNT`.
+    pub fn restore_connector_layer(LayerSnapshot { cipher_index, sealing, opening }: &LayerSnapshot) -> Option<Self> {
+        let cipher = *Cipher::ALL.get(usize::from(*cipher_index))?;
+        let mut layer = Self::new(HOP_COUNT as u8 - 1, cipher, &sealing.secret, &opening.secret);
+        (layer.sealing.cell_counts, layer.opening.cell_counts) = (sealing.cell_counts, opening.cell_counts);
+        sealing.cell_counts.iter().chain(&opening.cell_counts).all(|&it| it <= 2 * MAX_CELL_COUNT).then_some(layer)
     }
 
     pub(super) fn is_relay(&self) -> bool {

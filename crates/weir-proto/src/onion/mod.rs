@@ -13,7 +13,7 @@ use std::borrow::Cow;
 
 pub use self::{
     cipher::Cipher,
-    layer::{Layer, MAX_RELAY_MESSAGE_SIZE, Recipient},
+    layer::{DirectionSnapshot, Layer, LayerSnapshot, MAX_RELAY_MESSAGE_SIZE, Recipient},
 };
 use crate::wire::{CHUNK_HEADER_SIZE, Lane, Payload, count_chunk_cells, get_body_mut, get_body_size};
 
@@ -54,6 +54,12 @@ impl LayerStack {
     pub fn push(&mut self, layer: Layer) {
         self.layers.reserve_exact(1);
         self.layers.push(layer);
+    }
+
+    /// For a connector. Returns `None` while a chunk is incomplete.
+    pub fn capture_connector_layer(&self) -> Option<LayerSnapshot> {
+        let [layer] = self.layers.as_slice() else { return None };
+        self.partial_chunks.iter().all(Vec::is_empty).then(|| layer.capture_snapshot())
     }
 
     /// Seals the first `body_size` bytes of [`get_body_mut`] for the far endpoint, and returns how many cells they

@@ -25,11 +25,13 @@ const FULL_RETRY_DELAY: Duration = Duration::from_secs(2);
 
 pub(super) struct Circuit {
     pub hop_index: u8,
-    account: AccountId,
+    pub account: AccountId,
     pub previous: Attachment,
     pub next: Option<Attachment>,
     /// The next hop has answered.
     pub is_extended: bool,
+    /// A connector's successor has not accepted the circuit yet. A paced cell could overtake the request, so all wait.
+    pub is_awaiting_transfer: bool,
     /// The client's handshake message, while it waits in the queue. The circuit's unused floors pay for it.
     request: Option<Box<[u8]>>,
     pub layer: Option<Layer>,
@@ -135,6 +137,7 @@ impl Relay {
                 previous: self.links.accept_circuit(link, id, owner, account).ok_or(())?,
                 next: None,
                 is_extended: false,
+                is_awaiting_transfer: false,
                 request: Some(handshake.into()),
                 layer: None,
                 queues: Default::default(),

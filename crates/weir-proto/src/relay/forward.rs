@@ -76,7 +76,8 @@ impl CellSource<CircuitSide> for Source<'_> {
         lane: Lane,
         cells: &mut [Payload],
     ) -> Fill {
-        let Some(circuit) = self.circuits.get_mut(key) else { return Fill::NOTHING };
+        let circuit = self.circuits.get_mut(key).filter(|it| side == Side::Previous || !it.is_awaiting_transfer);
+        let Some(circuit) = circuit else { return Fill::NOTHING };
         let source = circuit.get_attachment(side.opposite());
         let queue = &mut circuit.queues[side as usize][lane as usize];
         // Backward cells gain the layer as they leave, so that this relay's own replies take their turn in the counter.

@@ -17,6 +17,7 @@ mod statistics;
 mod statuses;
 mod subscriptions;
 mod sweeps;
+mod transfers;
 mod updates;
 mod witness;
 
@@ -276,6 +277,7 @@ impl Node for Relay {
             Incoming::Create { id, hop_index, is_urgent, handshake, account } => {
                 self.handle_create(now, link, id, HandshakeRequest { account, hop_index, is_urgent }, handshake)?;
             }
+            Incoming::Created { circuit, .. } if self.finish_transfer(circuit.key) => {}
             Incoming::Created { circuit, handshake } => self.handle_created(circuit.key, handshake),
             Incoming::Destroyed { circuits, teardown } => self.destroy_circuits(circuits, &teardown),
             Incoming::Violated { circuit, violation } => self.fail_circuit(circuit.key, violation.into()),
@@ -295,7 +297,7 @@ impl Node for Relay {
             LinkEvent::Closed { link, reason, is_remote } => {
                 let teardown = self.handle_link_closed(now, id, &link, reason, is_remote);
                 let teardown = Teardown { reporter: Some(self.shared.name.clone()), ..teardown };
-                self.destroy_circuits(link.circuits(), &teardown);
+                self.release_circuits(link, &teardown);
             }
         }
     }

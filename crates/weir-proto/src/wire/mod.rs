@@ -14,6 +14,7 @@ mod run;
 mod sample;
 #[cfg(test)]
 pub(crate) mod tests;
+mod transfer;
 
 pub use capabilities::Capabilities;
 pub use cell::{CELL_SIZE, CircuitId, HOP_COUNT, Lane, PATH_RELAY_COUNT, Payload};
@@ -34,6 +35,7 @@ pub use paced::{Allocation, CpuUse, Delays, Demand, MAX_BULK_CONNECTION_COUNT, R
 pub use reason::{CloseReason, Outcome, Reason, Teardown, Violation};
 pub use run::{CpuLoad, MAX_RUN_LENGTH, RUN_HEADER_SIZE, RunHeader};
 pub use sample::{EndpointSample, HopSample, LinkSample, LinkWait};
+pub use transfer::{CellCounts, TRANSFER_HOP_INDEX, Transfer};
 
 pub const PROTOCOL_VERSION: u8 = 3;
 

@@ -153,7 +153,7 @@ fn a_datagram_has_its_specified_encoding_beside_a_segment() {
 #[test]
 fn unknown_capabilities_are_ignored_and_the_fields_after_them_are_read() {
     let datagrams = Capabilities { has_datagrams: true, ..Capabilities::default() };
-    for (numbers, expected) in [(vec![], false), (vec![3, u16::MAX], false), (vec![900, 0, 0, 7], true)] {
+    for (numbers, expected) in [(vec![], false), (vec![300, u16::MAX], false), (vec![900, 0, 0, 7], true)] {
         let (offer, next_field): (Capabilities, u8) = decode(&encode(&(&numbers, 42u8))).unwrap();
         assert_eq!((offer.has_datagrams, next_field), (expected, 42), "{numbers:?}");
         assert_eq!(

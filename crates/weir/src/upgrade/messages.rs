@@ -31,7 +31,12 @@ pub enum Instruction {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Progress {
-    Ready { version: String },
+    Ready {
+        version: String,
+        /// The snapshots may have the sessions' circuits.
+        #[serde(default)]
+        accepts_circuits: bool,
+    },
     Restored,
     Serving,
     Failed(String),

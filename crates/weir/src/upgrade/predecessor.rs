@@ -143,13 +143,14 @@ impl UpgradeServer {
         successor.channel.start_timeout(START_TIMEOUT);
         let channel = successor.channel.clone();
         channel.send_frame(&hello, &[], &descriptors).map_err(|error| successor.explain_failure(error))?;
-        let Progress::Ready { version } = successor.read_progress(channel.spawn_receive().await)? else {
+        let Progress::Ready { version, accepts_circuits } = successor.read_progress(channel.spawn_receive().await)?
+        else {
             bail!("the new process did not begin with Ready")
         };
         successor.channel.start_timeout(TRANSFER_TIMEOUT);
         let stopped_at = Instant::now();
         let HandoverCounts { session_count, socket_count } =
-            connector.stop_workers(|stopped| successor.transfer_sessions(stopped))?;
+            connector.stop_workers(|stopped| successor.transfer_sessions(stopped, accepts_circuits))?;
 
         let (pid, transfer_ms) = (successor.child.id(), stopped_at.elapsed().as_millis() as u64);
         let retirement = Retirement { successor: Pid::from_child(&successor.child), monitor_pid: self.monitor_pid };
@@ -231,11 +232,16 @@ struct Successor {
 }
 
 impl Successor {
-    fn transfer_sessions(&mut self, mut stopped: StoppedConnector<'_, '_>) -> Result<HandoverCounts> {
+    fn transfer_sessions(
+        &mut self,
+        mut stopped: StoppedConnector<'_, '_>,
+        accepts_circuits: bool,
+    ) -> Result<HandoverCounts> {
         let channel = self.channel.clone();
         let mut send_sessions = || {
             channel.send_message(&Instruction::Begin(stopped.get_directory_state()))?;
-            let counts = stopped.export_sessions(|data, fds| channel.send_frame(&Instruction::Snapshot, data, fds))?;
+            let counts = stopped
+                .export_sessions(accepts_circuits, |data, fds| channel.send_frame(&Instruction::Snapshot, data, fds))?;
             channel.send_frame(&Instruction::End, &stopped.export_supplement(), &[]).map(|()| counts)
         };
         let counts = send_sessions().map_err(|error| self.explain_failure(error))?;

@@ -82,7 +82,8 @@ impl Takeover {
         // As long as a standby runs, the relays send it circuits, and no client turns to a replica.
         let report_readiness = async {
             self.wait_until_ready(connector, relay_count).await?;
-            self.channel.send_message(&Progress::Ready { version: env!("CARGO_PKG_VERSION").into() })?;
+            self.channel
+                .send_message(&Progress::Ready { version: env!("CARGO_PKG_VERSION").into(), accepts_circuits: true })?;
             sleep(TRANSFER_TIMEOUT).await;
             bail!("the old process did not begin the handover within {} s", TRANSFER_TIMEOUT.as_secs())
         };

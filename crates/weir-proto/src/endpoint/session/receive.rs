@@ -125,7 +125,8 @@ impl Engine {
         let session = &mut self.sessions[key];
         let Some(index) = session.find_index(circuit) else { return Ok(()) };
         let subflow = &mut session.subflows[index];
-        let (was_suspect, sample) = (subflow.is_suspect(), subflow.handle_progress(now, progress));
+        let (was_suspect, previous_answered_at) = (subflow.is_suspect(), subflow.answered_at);
+        let sample = subflow.handle_progress(now, progress);
         let (answered_at, has_recovered) = (subflow.answered_at, was_suspect && !subflow.is_suspect());
         if let Some(rtt) = sample.filter(|_| index == 0) {
             session.interactive_allowance.pacer.record_sample(now, subflow.id, rtt);
@@ -177,7 +178,9 @@ impl Engine {
         if self.is_client {
             self.session_events.extend(events.into_iter().flatten().map(|event| (key, event)));
         }
-        if sample.is_some() && session.outage().is_some_and(|outage| answered_at >= outage.noticed_at) {
+        // The first answer on a transferred circuit may have no sample, since its delay counts from the predecessor's message.
+        let is_answer = sample.is_some() || answered_at > previous_answered_at;
+        if is_answer && session.outage().is_some_and(|outage| answered_at >= outage.noticed_at) {
             self.end_outage(now, key);
         }
         self.schedule_session(now, key);

@@ -5,7 +5,7 @@ use std::{collections::VecDeque, time::Duration};
 use super::path_load::PathLoad;
 use crate::{
     Instant,
-    endpoint::CircuitKey,
+    endpoint::{CircuitKey, snapshot::SubflowSnapshot},
     time::to_u32,
     wire::{CELL_SIZE, Lane, Progress},
 };
@@ -116,6 +116,24 @@ impl Subflow {
             padding_at: Instant::NEVER,
             last_recovery: Default::default(),
         }
+    }
+
+    pub fn capture_snapshot(&self, now: Instant) -> SubflowSnapshot {
+        SubflowSnapshot {
+            id: self.id,
+            rtt: self.rtt(),
+            sent_count: self.answered_count + self.unanswered.len() as u64,
+            received_count: self.received_count,
+            unacknowledged_age: self.unacknowledged_since.map(|since| now - since),
+            owes_reply: self.is_reply_awaited || self.due_progress.is_some(),
+        }
+    }
+
+    /// The predecessor's messages count as answered, since their replies would give no RTT sample.
+    pub(super) fn restore_counts(&mut self, snapshot: &SubflowSnapshot, restored_at: Instant) {
+        self.unacknowledged_since = snapshot.unacknowledged_age.map(|age| restored_at - age);
+        (self.answered_count, self.received_count) = (snapshot.sent_count, snapshot.received_count);
+        self.due_progress = snapshot.owes_reply.then_some(false);
     }
 
     pub fn is_suspect(&self) -> bool {

@@ -166,6 +166,10 @@ pub(super) enum Permit {
 }
 
 impl LaneSender {
+    pub fn sent_count(&self) -> u64 {
+        self.sent
+    }
+
     /// Link credit is preferred, because a cell on the floor is reported at once and that costs a packet.
     pub fn get_permit(&self, link: &LinkSender, share: &ShareCredit, lane: Lane) -> Permit {
         let has_lane_credit = self.count_lane_credit(link, share, lane) > 0;
@@ -296,6 +300,10 @@ pub(super) struct LaneReceiver {
 }
 
 impl LaneReceiver {
+    pub fn received_count(&self) -> u64 {
+        self.received
+    }
+
     pub fn held(&self) -> u64 {
         self.received - self.freed
     }

@@ -50,6 +50,8 @@ pub struct Dial {
     pub is_urgent: bool,
     /// Shows a relay with an older directory that this dialer can bring a newer one. A client's copy is incomplete.
     pub directory_head: Option<SignedHead>,
+    /// The dialer is a connector's successor, and takes its predecessor's circuits on this link.
+    pub accepts_transfers: bool,
 }
 
 impl Dial {
@@ -70,6 +72,7 @@ impl Dial {
             timeout,
             is_urgent: true,
             directory_head: None,
+            accepts_transfers: false,
         })
     }
 }

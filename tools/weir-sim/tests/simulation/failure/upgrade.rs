@@ -131,6 +131,7 @@ fn idle_sessions_rebuild_over_two_seconds_unless_they_are_used_or_have_a_short_l
     for (topology, is_spread) in [(create_topology(6), true), (create_strict_topology(6), false)] {
         let (mut simulation, client) = start_simulation(topology, 1)?;
         let connector = get_connector(&simulation);
+        simulation.hands_over_circuits = false;
         // The second keystroke of the first 20 streams is just after the handover.
         for isolation_key in 0..40 {
             let interval = if isolation_key < 20 { millis(10_300) } else { seconds(20) };
@@ -147,6 +148,82 @@ fn idle_sessions_rebuild_over_two_seconds_unless_they_are_used_or_have_a_short_l
         let [used_delay, idle_delay] = [used, idle].map(|streams| streams.iter().map(get_delay).max().unwrap());
         assert!(used_delay < millis(700) && idle_delay < seconds(3), "{used_delay:?}, {idle_delay:?}");
         assert_eq!(idle_delay > seconds(1), is_spread, "{idle_delay:?}");
+    }
+    Ok(())
+}
+
+fn count_built_hops(simulation: &Simulation) -> usize {
+    sum_over_relays(simulation, |relay| relay.collect_statistics().created_circuit_count as usize)
+}
+
+/// Each service writes to its idle stream just after each upgrade, and each client later.
+#[test]
+fn idle_sessions_keep_their_circuits_through_upgrades_and_deliver_at_once() -> TestResult {
+    const INTERVAL: Duration = seconds(10);
+    for seed in 0..6 {
+        let mut topology = create_topology(4 + seed as usize);
+        topology.relay_config.worker_count = 1 + seed as u8 % 2;
+        topology.connector_config.worker_count = 1 + seed as u8 % 3;
+        let (mut simulation, client) = start_simulation(topology, seed)?;
+        let connector = get_connector(&simulation);
+        for isolation_key in 0..30 {
+            let source = Source::Periodic { size: [1, 3000][isolation_key as usize % 2], interval: INTERVAL, count: 9 };
+            let mut plan = StreamPlan::new(client, 0, Source::Echo, source);
+            (plan.client.closes_after_eof, plan.service.closes_after_eof) = (true, false);
+            simulation.add_stream(StreamPlan { isolation_key, ..plan });
+        }
+        simulation.run_for(4 * INTERVAL - ATTACH_TIME)?;
+        let built_count = count_built_hops(&simulation);
+        let list_read_sizes = |simulation: &Simulation| -> Vec<_> {
+            simulation.streams().iter().map(|stream| stream.service.as_ref().unwrap().read_bytes).collect()
+        };
+        for upgrade_count in 1..=3 {
+            let read_sizes = list_read_sizes(&simulation);
+            upgrade_connector(&mut simulation, connector)?;
+            simulation.run_for(millis(500))?;
+            let has_echoes = list_read_sizes(&simulation).iter().zip(&read_sizes).all(|(after, before)| after > before);
+            assert!(has_echoes, "seed {seed}: a stream had no echo 500 ms after upgrade {upgrade_count}");
+            simulation.run_for(INTERVAL - ATTACH_TIME - millis(500))?;
+            assert_eq!(count_built_hops(&simulation), built_count, "seed {seed}");
+            for end in simulation.streams().iter().flat_map(|stream| stream.ends()) {
+                let counts = [ReportKind::Interrupted, ReportKind::Resumed].map(|kind| count_reports(end, kind));
+                assert_eq!(counts, [upgrade_count; 2], "seed {seed}");
+            }
+        }
+        simulation.run_until_idle(seconds(90))?;
+        assert!(simulation.streams().iter().all(|stream| stream.is_complete()), "seed {seed}");
+    }
+    Ok(())
+}
+
+/// A circuit that has lost a cell with the old link, in either direction, must be built again and fail no integrity check.
+#[test]
+fn a_circuit_that_has_lost_cells_is_not_transferred() -> TestResult {
+    for seed in 0..40 {
+        let (mut simulation, client) = start_simulation(create_topology(6), seed)?;
+        let connector = get_connector(&simulation);
+        for isolation_key in 0..12 {
+            let (size, interval) = ([1, 700, 20_000][isolation_key as usize % 3], millis(40 + 67 * isolation_key));
+            let source = Source::Periodic { size, interval, count: 5000 / interval.as_millis() as u64 };
+            let [near, far] = [[source, Source::Bytes(0)], [Source::Bytes(0), source]][isolation_key as usize % 2];
+            simulation.add_stream(StreamPlan { isolation_key, ..StreamPlan::new(client, 0, near, far) });
+        }
+        simulation.run_for(seconds(2) + millis(13 * seed))?;
+        let relays = simulation.topology().select_hosts(Role::Relay);
+        let connections: Vec<_> =
+            relays.into_iter().flat_map(|it| simulation.find_connections(connector, it)).collect();
+        simulation.inject_fault(Fault::StartSuccessor(connector))?;
+        simulation.run_for(ATTACH_TIME)?;
+        connections.into_iter().for_each(|(socket, _)| simulation.black_hole_connection(socket));
+        simulation.run_for(millis(5 * seed))?;
+        simulation.inject_fault(Fault::HandOver(connector))?;
+        simulation.run_until_idle(seconds(60))?;
+        assert!(simulation.streams().iter().all(|stream| stream.is_complete()), "seed {seed}");
+        let count_failures = |relay: &Relay| {
+            let counts = relay.collect_statistics().destroyed_circuit_counts;
+            counts.get(Reason::IntegrityFailure.code()).copied().unwrap_or(0) as usize
+        };
+        assert_eq!(sum_over_relays(&simulation, count_failures), 0, "seed {seed}");
     }
     Ok(())
 }

@@ -4,15 +4,17 @@ use super::{Outage, SessionState};
 use crate::{
     Instant,
     endpoint::{
-        Engine, SessionKey,
+        CircuitKey, Engine, SessionKey,
         session::{
             Channel, INTERACTIVE, Session,
+            breaks::IDLE_SPREAD,
             channel::{capture_channel, restore_channel},
             control::DeferredSignals,
         },
-        snapshot::{SnapshotError, StateSnapshot, TransportSnapshot, WireValue, validate_part},
+        snapshot::{SnapshotError, StateSnapshot, SubflowSnapshot, TransportSnapshot, WireValue, validate_part},
+        timeouts::RESUME_TIMEOUT,
     },
-    wire::{Lane, Teardown},
+    wire::{Lane, Routing, Teardown},
 };
 
 impl Engine {
@@ -28,7 +30,7 @@ impl Engine {
             channels,
             deferred,
             last_break,
-            // These end with the circuits.
+            // These belong to the circuits.
             subflows: _,
             routing: _,
             is_routing_pending: _,
@@ -94,6 +96,30 @@ impl Engine {
             next_stream_index: *next_stream_index,
             streams: streams.values().map(|&stream| self.streams[stream].to_snapshot(now)).collect(),
         })
+    }
+
+    /// Makes a predecessor's circuit a subflow again. Data flows at once, and the reply to the `Break` ends the outage.
+    pub(crate) fn restore_subflow(
+        &mut self,
+        now: Instant,
+        (key, circuit): (SessionKey, CircuitKey),
+        (snapshot, restored_at): (&SubflowSnapshot, Instant),
+        routing: &Routing,
+    ) {
+        // The client may have sent a later one on a new circuit.
+        if self.sessions[key].routing.order.is_empty() {
+            self.sessions[key].routing = routing.clone();
+        }
+        self.add_subflow(key, circuit, snapshot.id, snapshot.rtt.min(RESUME_TIMEOUT));
+        let session = &mut self.sessions[key];
+        let subflows = session.subflows.iter_mut().filter(|subflow| subflow.circuit == circuit);
+        subflows.for_each(|subflow| subflow.restore_counts(snapshot, restored_at));
+        if session.outage().is_some() {
+            // Session ids are random. All reports at once would delay the builds of the sessions that are in use.
+            let delay = IDLE_SPREAD.mul_f64(f64::from(session.id[15]) / 255.0);
+            session.flush_at = session.flush_at.min(now + delay);
+        }
+        self.schedule_session(now, key);
     }
 
     /// Fills the new session `key`. One that was active is interrupted for `cause`. After an error, the caller drops the

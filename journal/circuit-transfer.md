@@ -1,0 +1,1 @@
+# Circuits that survive a connector's upgrade
