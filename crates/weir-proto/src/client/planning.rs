@@ -113,13 +113,23 @@ impl Client {
         }
         let (mut rng, model) = (self.network.fork_rng(), self.create_urgent_model(now, key));
         let Some(link) = self.network.select_entry(now, &model) else { return };
+        let pinned = self.engine.sessions[key].peer.as_ref().zip(self.network.links.get(link));
+        let detours = pinned.map(|(connector, it)| self.network.list_detour_entries(now, &it.peer().name, connector));
+        let detours = detours.unwrap_or_default();
+        let link = self.network.select_entry_among(now, &model, |relay| detours.contains(&relay)).unwrap_or(link);
         let get_overlap =
             |id| self.network.links.get(id).map_or(0, |it| model.rate_entry(&it.peer().name).risk.failure_overlap);
         let is_outdone = pending
             .is_none_or(|it| get_overlap(self.circuits[it].link) >= get_overlap(link).saturating_add(SUSPECT_OVERLAP));
         // Even the best entry relay may be the cause. No build waits for another, since it may not be.
-        let may_dial = get_overlap(link) >= SUSPECT_OVERLAP && has_token && !self.network.attempts.is_congested(now);
-        let better_entry = may_dial.then(|| self.network.find_better_entry(now, &model, link, &mut rng)).flatten();
+        let may_dial = has_token && !self.network.attempts.is_congested(now);
+        let better_entry = may_dial.then(|| {
+            self.network.select_detour_dial(now, &detours, &mut rng).or_else(|| {
+                (get_overlap(link) >= SUSPECT_OVERLAP)
+                    .then(|| self.network.find_better_entry(now, &model, link, &mut rng))?
+            })
+        });
+        let better_entry = better_entry.flatten();
         drop(model);
         // If this client's own network is down, the subflows that it has will be the first to work again.
         let is_heard = self

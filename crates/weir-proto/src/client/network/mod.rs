@@ -388,8 +388,20 @@ impl Network {
 
     /// Returns the best link for a new circuit.
     pub fn select_entry(&self, now: Instant, model: &PathModel<'_>) -> Option<LinkId> {
-        let is_usable =
-            |entry: &&Entry| matches!(self.get_health(now, entry.link), LinkHealth::Responsive | LinkHealth::Late);
+        self.select_entry_among(now, model, |_| true)
+    }
+
+    /// Like [`Self::select_entry`], for the links to the relays that `is_selected` accepts.
+    pub fn select_entry_among(
+        &self,
+        now: Instant,
+        model: &PathModel<'_>,
+        is_selected: impl Fn(&Name) -> bool,
+    ) -> Option<LinkId> {
+        let is_usable = |entry: &&Entry| {
+            matches!(self.get_health(now, entry.link), LinkHealth::Responsive | LinkHealth::Late)
+                && is_selected(&entry.name)
+        };
         let get_excess_delay = |entry: &Entry| self.links.get(entry.link)?.get_excess_delay(now);
         // The access link's queue delays all links alike.
         let lowest_excess = self.entries.list.iter().filter(is_usable).filter_map(get_excess_delay).min();

@@ -5,6 +5,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
+use rand::{Rng, RngExt};
 use weir_directory::{Name, Status, StatusBody};
 
 use super::Network;
@@ -73,6 +74,35 @@ impl Network {
         let partition_size = MIN_PARTITION_SIZE.min(self.directory.mesh().relay_count().div_ceil(3));
         (lasts.peek().is_some() || unreachable.len() >= partition_size)
             && lasts.all(|it| unreachable.contains(&it.name))
+    }
+
+    /// Whether a path from `entry` may reach `connector`, whose last relay must be another one.
+    fn may_reach_connector(&self, now: Instant, entry: &Name, connector: &Name) -> bool {
+        let unreachable = self.health.list_unreachable(now, entry);
+        self.select_last_relays(connector).any(|last| last != entry && !unreachable.contains(last))
+    }
+
+    /// Lists the relays that may be on the connector's side of a partition, if `entry` has no path to `connector`. Those
+    /// are in the regions of its last relays.
+    pub(in crate::client) fn list_detour_entries(&self, now: Instant, entry: &Name, connector: &Name) -> Vec<&Name> {
+        if self.may_reach_connector(now, entry, connector) {
+            return Vec::new();
+        }
+        let regions: BTreeSet<_> = self.select_last_relays(connector).filter_map(|it| self.get_region(it)).collect();
+        let relays = self.directory.enrolled_relays().filter(|(_, relay)| regions.contains(&relay.region));
+        relays.map(|(name, _)| name).filter(|name| self.may_reach_connector(now, name, connector)).collect()
+    }
+
+    /// Returns which of `relays` to dial, unless one has a link or a dial already.
+    pub(in crate::client) fn select_detour_dial(
+        &self,
+        now: Instant,
+        relays: &[&Name],
+        rng: &mut impl Rng,
+    ) -> Option<Name> {
+        let has_link = relays.iter().any(|relay| self.entries.contains_relay(relay));
+        let due = relays.iter().filter(|relay| !has_link && self.health.is_dial_due(now, relay));
+        due.min_by_key(|relay| (self.health.has_dial_failed(relay), rng.random::<u32>())).map(|&relay| relay.clone())
     }
 
     /// Starts to replace `entry` if it is cut off from the target's site, and returns whether it did. A later build may

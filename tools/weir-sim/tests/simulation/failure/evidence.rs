@@ -143,6 +143,13 @@ fn a_connector_leaves_relays_that_are_cut_off_from_the_others() -> TestResult {
     Ok(())
 }
 
+/// The connector has `relay_count = 1`, and its region is cut off from those of the client's entry relays.
+#[test]
+fn a_client_dials_the_region_of_its_connectors_only_relay_during_a_partition() -> TestResult {
+    let offsets = [639, 1426, 1905, 3109, 3189, 5860];
+    offsets.into_iter().try_for_each(|offset| weir_sim::run_seed(FIRST_PARTITION_SEED + offset).map(drop))
+}
+
 mod known_issues {
     use super::*;
 
@@ -158,8 +165,8 @@ mod known_issues {
 
     /// See `journal/bugs/partition-delay.md`.
     #[test]
-    fn a_long_path_finds_a_connector_with_one_relay_during_a_partition() {
+    fn a_client_finds_the_only_connected_region_within_10_seconds() {
         let check = |offset| weir_sim::run_seed(FIRST_PARTITION_SEED + offset).map(drop);
-        assert_failure_count([639, 1426], 2, "interrupted although a path exists", check);
+        assert_failure_count([4672], 1, "interrupted although a path exists", check);
     }
 }
