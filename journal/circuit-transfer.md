@@ -1,1 +1,36 @@
 # Circuits that survive a connector's upgrade
+
+**Decision: the snapshot has each circuit's keys and counters, and the last relay moves the circuit to the successor's link. Only a circuit
+that has lost a cell is built again.** No client takes part, so it works for those of earlier releases.
+
+## Problem
+
+The [handover](handover.md) ended every circuit. A build is 8 key generations and 18 agreements, 0.75 ms at [their measured cost](handshake-primitives.md), and 2.5 ms
+with everything around them. The connector's part alone is about 4 s of one worker for 12,000 sessions. So no order of builds reaches 2 s, and the standbys cost as much again.
+
+## Options
+
+| Option | Handshakes, round trips | Verdict |
+|---|---|---|
+| Build again, idle sessions later | 4, 4 | It remains as the fallback |
+| The same with a priority instead of the delay of 2.25 s | 4, 4 | Not built. It only helps while the CPUs are not the limit |
+| The last relay keeps three hops, and the client extends again | 1, 1 | Not built. The connector's handshakes stay, and it needs new clients |
+| Clients build to the standby before the handover | 4, 0 | Not built. The standby lacks the tokens, and new sessions would wait for the whole preparation |
+| Hand over the links themselves | 0, 0 | Not built. TLS, credit and the order of paced records would all become a stored format |
+| **Hand over the layers, and let the relay move the circuits** | 0, half of the last link's | Chosen |
+
+## Why it is safe
+
+- **No nonce is used twice.** The predecessor seals nothing between the capture and its retirement. The successor takes a key only after that, and once.
+- **No loss looks like tampering.** The relay sends its counts of cells on the old link, by lane and direction. Unless they equal the predecessor's, the circuit ends
+  as it did before. Skipping the lost cells would need a retransmission on the same subflow, which the channels do not have.
+- **No client gains access.** Its credential is checked again, under the lock that a later directory's sweep takes.
+- **A rollback works.** The circuits are a separate section, which only a successor that asks for it gets.
+
+Each session still has its one `Break`, since the connector cannot know at the restore whether a relay will transfer anything. Those of idle sessions are spread over 0.9 s.
+Data does not wait for them.
+
+## Wrong guess
+
+That a subflow's two counts of `Progress` messages were all of its state. The first reply after a transfer then acknowledged a message from long before, with a delay of zero. The client
+took its age for the RTT, and after three upgrades left its preferred path as slower. The snapshot now has that age.

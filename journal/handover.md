@@ -38,6 +38,8 @@ With every `Close` lost in the simulator, the longest keystroke fell from 456 ms
 
 ## The storm of handshakes
 
+Circuits now [survive the upgrade](circuit-transfer.md). This section describes what happens to those that do not.
+
 Moving 10,000 sockets and their state takes 70 to 140 ms. The pause that users see is the new circuits: every session loses all of its own at once, and the first version rebuilt them all at once. A session that is not in use now waits a random part of 2.25 s, unless it is used meanwhile or has the shortest lease.
 
 All runs have 10,100 streams, 100 of them with keystrokes, six relays and one connector, on three vCPUs of a busy host, in the `quick` profile. The figure is the p99 of the keystrokes sent in the 5 s from the command. None lost a stream.

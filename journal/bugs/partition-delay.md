@@ -1,15 +1,15 @@
 # partition-delay: a session can stay interrupted during a partition
 
-Status: open
+Status: partly fixed
 
-Simulator seeds 2000000000639 and 2000000001426, of 3,000. The connector has `relay_count = 1`, a region is cut off from the others, and
-the client has an RTT of 700 ms. It has not resumed 31 s after the site's outage, although a path exists. No stream is reset.
+**Found by** a model developer, in the simulator's partition seeds: 6 of the first 7,000. A session had not resumed 10 s and 30 round trips after the last fault, although a path existed. No stream was reset.
 
-**Cause.** In the first seed, the entry relay is the only one on its side that has the connector, and the client keeps building from it
-to a last relay on the other side. The record that sends it to another entry lasts 3 s, about as long as one such build. In the second, the
-client reaches the connector's side only at the connector's own relay, and leaves before it has a second entry there.
+**Cause.** In five of them the connector has `relay_count = 1`, and its region is cut off from the others. The client had up to eight links, took turns among entry relays that had all reported
+that relay unreachable, and dialed no further one. A link to the connector's own relay did not help, since the entry cannot be the last relay. Nothing asked whether an entry has a path to this session's connector.
 
-Of the next 4,000 seeds, five failed in the same way, and were not traced fully. Four have `relay_count = 1`, and three a short path,
-where the limit is 10 s. Most reach the connector's side only at the connector's own relay.
+**Fix.** An urgent build now asks that. If its entry has none, it takes a link in the region of one of the connector's last relays, and dials one if there is none.
 
-**Test.** `failure::evidence::known_issues` in the simulator.
+**Still open.** In seed 2000000004672, ten relays of one region lose all their links, also to each other, and the connector is attached to several of them. Each build finds one more at the cost of a dial's timeout,
+and the session misses its 10 s.
+
+**Test.** `failure::evidence::a_client_dials_the_region_of_its_connectors_only_relay_during_a_partition` in the simulator, and `failure::evidence::known_issues` for the rest.
