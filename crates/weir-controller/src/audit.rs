@@ -171,17 +171,20 @@ impl Controller {
 
     /// Compares the table with the log.
     pub(crate) async fn verify_audit_log(&self) -> Result<AuditVerification, Error> {
+        // The admin gets the cause, which a server error would hide.
+        self.compare_audit_table().await.map_err(|error| match error {
+            Error::InvalidLog { .. } => refuse_input(None, error.to_string()).into(),
+            error => error,
+        })
+    }
+
+    async fn compare_audit_table(&self) -> Result<AuditVerification, Error> {
         let snapshot = self.get_snapshot();
         self.extend_audit_table().await?;
         let import = &snapshot.marks.import;
         let mut result = AuditVerification { altered: import.altered.clone(), ..AuditVerification::default() };
         let (mut scan, mut last_sequence) = (EntryScan::new(self, &snapshot, 0), 0);
-        // The admin gets the cause, which a server error would hide.
-        let describe_error = |error| match error {
-            Error::InvalidLog { .. } => refuse_input(None, error.to_string()).into(),
-            error => error,
-        };
-        while let Some(entries) = scan.load_entries().await.map_err(describe_error)? {
+        while let Some(entries) = scan.load_entries().await? {
             let mut expected: BTreeMap<_, _> =
                 entries.into_iter().flat_map(|it| it.audit).map(|it| (it.sequence, it)).collect();
             let Some(&end) = expected.keys().next_back() else { continue };

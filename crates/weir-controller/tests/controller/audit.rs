@@ -105,3 +105,13 @@ async fn edited_block_is_reported_and_stops_the_next_start() {
         weir_controller::Controller::open(network.config.clone(), network.get_state_directory("replica-0")).await;
     assert!(result.err().unwrap().to_string().contains("block 2 of the log"));
 }
+
+#[tokio::test]
+async fn edited_block_is_reported_while_the_table_lacks_its_entries() {
+    let network = Network::start().await;
+    let statements = "UPDATE log_blocks SET block = (SELECT block FROM log_blocks WHERE sequence = 1) WHERE sequence = 2; \
+                      DELETE FROM audit_log";
+    edit_database(&network, statements).await;
+    let error = network.run_admin("audit --verify").await.unwrap_err();
+    assert!(error.contains("block 2 of the log"), "{error}");
+}
