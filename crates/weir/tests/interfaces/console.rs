@@ -80,16 +80,17 @@ impl Browser {
         result["result"]["value"].as_str().unwrap_or_default().into()
     }
 
-    /// Returns the text of the page, once it has loaded and its heading is `heading`.
+    /// Returns the text of the page, once it has loaded and its heading is `heading`. The previous page may have the same one.
     fn wait_for_page(&mut self, heading: &str) -> String {
         let expression = format!(
-            "document.readyState == 'complete' && document.querySelector('h1').innerText == {heading:?} \
+            "!document.isStale && document.readyState == 'complete' && document.querySelector('h1').innerText == {heading:?} \
              ? document.body.innerText : ''"
         );
         wait_for_value(heading, || Some(self.evaluate_text(&expression)).filter(|text| !text.is_empty()))
     }
 
     fn open_page(&mut self, url: &str, heading: &str) -> String {
+        self.evaluate_text("document.isStale = true");
         self.call_method("Page.navigate", json!({ "url": url }));
         self.wait_for_page(heading)
     }
@@ -116,6 +117,7 @@ impl Browser {
         if !text.is_empty() {
             self.call_method("Input.insertText", json!({ "text": text }));
         }
+        self.evaluate_text("document.isStale = true");
         self.press_key("Enter", 13);
     }
 
@@ -171,12 +173,13 @@ fn operator_finds_a_session_and_revokes_its_user_by_keyboard() {
     browser.activate_element("API token", token);
     browser.wait_for_page("People");
     browser.activate_element(search_label, "CLIENT-");
-    let text = browser.wait_for_page("client-0");
-    let relay_count = browser.evaluate_text("String(document.querySelectorAll('.path a[href*=relay-]').length)");
-    assert!(relay_count == "3" && text.contains("Round trip"), "{text}");
-    wait_until("each of the four links has a delay", || {
-        browser.open_page(&format!("{home}people/client-0"), "client-0");
-        browser.evaluate_text("document.querySelector('.path').innerText").matches(" ms").count() == 4
+    browser.wait_for_page("client-0");
+    // A connector does not report a session while a busy machine stalls it.
+    wait_until("the path has three relays, and each of its four links has a delay", || {
+        let text = browser.open_page(&format!("{home}people/client-0"), "client-0");
+        let relay_count = browser.evaluate_text("String(document.querySelectorAll('.path a[href*=relay-]').length)");
+        let delay_count = browser.evaluate_text("document.querySelector('.path').innerText").matches(" ms").count();
+        relay_count == "3" && delay_count == 4 && text.contains("Round trip")
     });
 
     let urls = browser.list_event_values("Network.requestWillBeSent", "/request/url");
@@ -189,6 +192,8 @@ fn operator_finds_a_session_and_revokes_its_user_by_keyboard() {
         "<form method=post action={home}people/client-0/revocation><input name=form_key value={key}></form>\
          <script>document.forms[0].submit()</script>"
     );
+    let response =
+        format!("HTTP/1.1 200 OK\r\nContent-Type: text/html\r\nContent-Length: {}\r\n\r\n{form}", form.len());
     let url = format!("http://{}/", foreign_server.address());
     std::thread::spawn(move || {
         loop {
@@ -196,10 +201,9 @@ fn operator_finds_a_session_and_revokes_its_user_by_keyboard() {
                 std::thread::sleep(std::time::Duration::from_millis(10));
                 continue;
             };
-            if stream.read(&mut [0; 4096]).is_ok_and(|size| size > 0) {
-                let head = format!("HTTP/1.1 200 OK\r\nContent-Type: text/html\r\nContent-Length: {}", form.len());
-                return stream.write_all(format!("{head}\r\n\r\n{form}").as_bytes());
-            }
+            // Chromium may open a spare connection, on which it sends nothing.
+            let response = response.clone();
+            std::thread::spawn(move || stream.read(&mut [0; 4096]).and_then(|_| stream.write_all(response.as_bytes())));
         }
     });
     browser.open_page(&url, "Forbidden");
