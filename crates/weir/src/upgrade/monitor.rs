@@ -17,7 +17,9 @@ use anyhow::{Context, Result};
 use rustix::{
     event::{PollFd, PollFlags, poll},
     io::retry_on_intr,
-    process::{Pid, PidfdFlags, Signal, WaitOptions, kill_process_group, pidfd_open, test_kill_process_group, wait},
+    process::{
+        Pid, PidfdFlags, Signal, WaitOptions, getpgid, kill_process_group, pidfd_open, test_kill_process_group, waitpid,
+    },
 };
 
 use crate::logging;
@@ -75,8 +77,13 @@ pub fn run_monitor(process_group: i32) -> Result<ExitCode> {
     _ = rustix::thread::set_name(c"weir-monitor");
     loop {
         // As a container's first process, this one also inherits orphans that are not the connector's.
-        while let Ok(Some((_, status))) = wait(WaitOptions::NOHANG) {
-            exit_code = status.exit_status().or(status.terminating_signal().map(|it| 128 + it)).unwrap_or(1);
+        while let Some(pid) = find_exited_child() {
+            let is_connector = getpgid(Some(pid)) == Ok(process_group);
+            if let Ok(Some((_, status))) = waitpid(Some(pid), WaitOptions::NOHANG)
+                && is_connector
+            {
+                exit_code = status.exit_status().or(status.terminating_signal().map(|it| 128 + it)).unwrap_or(1);
+            }
         }
         if test_kill_process_group(process_group).is_err() {
             return Ok(ExitCode::from(exit_code as u8));
@@ -87,6 +94,16 @@ pub fn run_monitor(process_group: i32) -> Result<ExitCode> {
         if let Some(signal) = Signal::from_named_raw(number).filter(|&signal| signal != Signal::CHILD) {
             _ = kill_process_group(process_group, signal);
         }
+    }
+}
+
+/// It leaves the child unreaped, so that its process group can still be read.
+fn find_exited_child() -> Option<Pid> {
+    let mut info = MaybeUninit::<libc::siginfo_t>::zeroed();
+    // SAFETY: the pointer is valid. Zeros are a valid `siginfo_t`, and stay there if no child has exited.
+    unsafe {
+        libc::waitid(libc::P_ALL, 0, info.as_mut_ptr(), libc::WEXITED | libc::WNOHANG | libc::WNOWAIT);
+        Pid::from_raw(info.assume_init().si_pid())
     }
 }
 

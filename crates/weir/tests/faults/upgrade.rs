@@ -2,11 +2,11 @@
 
 use std::{
     fs,
-    io::{ErrorKind, Read, Write},
+    io::{BufRead, BufReader, ErrorKind, Read, Write},
     net::{Shutdown, TcpListener, TcpStream},
     os::unix::fs::{PermissionsExt, symlink},
     path::{Path, PathBuf},
-    process::Command,
+    process::{Command, Stdio},
     thread,
 };
 
@@ -331,4 +331,24 @@ fn a_successor_ends_if_the_old_process_hangs_before_the_handover() {
         assert!(request.join().unwrap().contains("keeps serving"));
     });
     assert_echo(&mut wait_for_value("a stream opens", || network.open_stream(0, "echo").ok()), b"continued");
+}
+
+#[test]
+fn the_monitor_exits_with_the_code_of_the_connector_and_not_that_of_a_later_child() {
+    // The shell's children become the monitor's. Both exit while it is stopped, and it reaps the connector first.
+    let script = "setsid sh -c 'read _ <&3; exit 3' & connector=$!; sh -c 'read _ <&3' & echo $connector $!; \
+                  until kill -0 -$connector 2>/dev/null; do sleep 0.01; done; exec \"$0\" connector monitor $connector";
+    let mut command = Command::new("sh");
+    command.args(["-c", &format!("exec 3<&0; {script}"), BINARY]).stdin(Stdio::piped()).stdout(Stdio::piped());
+    let mut monitor = Process::spawn(&mut command);
+    let child_pids = BufReader::new(monitor.0.stdout.take().unwrap()).lines().next().unwrap().unwrap();
+    let has_status = |pid: &str, text| fs::read_to_string(format!("/proc/{pid}/status")).unwrap().contains(text);
+    let monitor_pid = monitor.0.id().to_string();
+    wait_until("the shell is the monitor", || has_status(&monitor_pid, "weir-monitor"));
+    monitor.send_signal(Signal::STOP);
+    wait_until("the monitor is stopped", || has_status(&monitor_pid, "(stopped)"));
+    drop(monitor.0.stdin.take());
+    wait_until("both children have exited", || child_pids.split(' ').all(|pid| has_status(pid, "(zombie)")));
+    monitor.send_signal(Signal::CONT);
+    assert_eq!(monitor.wait_for_exit().code(), Some(3));
 }

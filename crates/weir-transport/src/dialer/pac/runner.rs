@@ -35,11 +35,28 @@ pub fn enable_pac_processes(argument: &'static str) {
 
 /// Answers the request on standard input. The caller must then exit, which ends a script that is still running.
 pub async fn serve_pac_process() -> io::Result<()> {
+    // `pre_exec` would make each run fork a large process.
+    #[cfg(unix)]
+    unblock_signals()?;
     let mut input = Vec::new();
     io::stdin().read_to_end(&mut input)?;
     let request = decode(&input).ok_or(io::ErrorKind::InvalidData)?;
     let result = ScriptRunner::default().run_in_thread(request).await;
     io::stdout().write_all(&encode(&result)).and_then(|()| io::stdout().flush())
+}
+
+/// A child inherits the signal mask of a connector's thread, which blocks the signals that stop it.
+#[cfg(unix)]
+pub(super) fn unblock_signals() -> io::Result<()> {
+    let mut set = std::mem::MaybeUninit::uninit();
+    // SAFETY: `sigemptyset` initializes `set`, and the last pointer may be null.
+    match unsafe {
+        libc::sigemptyset(set.as_mut_ptr());
+        libc::pthread_sigmask(libc::SIG_SETMASK, set.as_ptr(), std::ptr::null_mut())
+    } {
+        0 => Ok(()),
+        code => Err(io::Error::from_raw_os_error(code)),
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -98,6 +115,9 @@ fn spawn_process() -> Option<Child> {
     let path = if cfg!(target_os = "linux") { "/proc/self/exe".into() } else { std::env::current_exe().ok()? };
     let mut command = Command::new(path);
     command.arg(argument).stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null()).kill_on_drop(true);
+    // A connector's monitor takes its exit code from the connector's process group.
+    #[cfg(unix)]
+    command.process_group(0);
     #[cfg(windows)]
     command.creation_flags(windows_sys::Win32::System::Threading::CREATE_NO_WINDOW);
     command.spawn().inspect_err(|error| tracing::debug!(event = "pac_failed", %error)).ok()

@@ -35,6 +35,12 @@ fn read_output(program: &str, arguments: &[&str]) -> Option<String> {
         const CREATE_NO_WINDOW: u32 = 0x0800_0000;
         std::os::windows::process::CommandExt::creation_flags(&mut command, CREATE_NO_WINDOW);
     }
+    #[cfg(unix)]
+    {
+        use std::os::unix::process::CommandExt;
+        // SAFETY: `unblock_signals` is async-signal-safe.
+        unsafe { command.process_group(0).pre_exec(super::runner::unblock_signals) };
+    }
     Some(String::from_utf8_lossy(&command.args(arguments).output().ok()?.stdout).into())
 }
 
@@ -66,6 +72,20 @@ fn parse_scutil(text: &str) -> Option<String> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn child_has_no_blocked_signal_and_a_process_group_of_its_own() {
+        let mut set = std::mem::MaybeUninit::uninit();
+        // SAFETY: `sigfillset` initializes `set`, and the last pointer may be null.
+        unsafe {
+            libc::sigfillset(set.as_mut_ptr());
+            libc::pthread_sigmask(libc::SIG_BLOCK, set.as_ptr(), std::ptr::null_mut());
+        }
+        let status = read_output("cat", &["/proc/self/status"]).unwrap();
+        assert_eq!(find_value(&status, "SigBlk:"), Some("0000000000000000"));
+        assert_eq!(find_value(&status, "NSpgid:").unwrap(), find_value(&status, "NSpid:").unwrap());
+    }
 
     #[test]
     fn url_counts_only_while_its_mode_is_selected() {
