@@ -11,7 +11,7 @@ use futures_util::future::join_all;
 use support::{mock::*, *};
 use tokio::{io::AsyncWriteExt, sync::watch};
 use weir_directory::StateDirectory;
-use weir_transport::{DialError, Dialer, ModeSetting, PROXY_LOGIN_FILE};
+use weir_transport::{DialError, Dialer, FIRST_LOGIN_RETRY_DELAY, ModeSetting, PROXY_LOGIN_FILE};
 
 /// A proxy that accepts `user:new` while its login backend is up.
 struct LoginProxy {
@@ -40,7 +40,7 @@ impl LoginProxy {
                 let has_password = head.contains("Proxy-Authorization");
                 backend.lock().unwrap().failure_count += usize::from(has_password && !is_accepted);
                 receiver.wait_for(|&is_replying| is_replying).await.unwrap();
-                if !is_accepted {
+                if !is_accepted && !head.contains(OPEN_TARGET) {
                     return stream.write_all(if has_password { rejection } else { CHALLENGE }.as_bytes()).await;
                 }
                 stream.write_all(b"HTTP/1.1 200 OK\r\n\r\n").await?;
@@ -62,6 +62,8 @@ impl LoginProxy {
     }
 }
 
+/// The proxy admits anyone to it.
+const OPEN_TARGET: &str = "open.test:443";
 const CHALLENGE: &str = "HTTP/1.1 407 Denied\r\nProxy-Authenticate: Basic\r\n\r\n";
 
 async fn assert_rejected(dialer: &Dialer) {
@@ -128,4 +130,39 @@ async fn deleting_the_file_permits_a_login_in_a_running_process() {
     assert_rejected(&dialer).await;
     std::fs::remove_file(proxy.state_directory.path().join(PROXY_LOGIN_FILE)).unwrap();
     dial_node(&dialer, &[PROXY_TARGET]).await.unwrap();
+}
+
+#[tokio::test]
+async fn password_of_a_domain_account_is_not_sent_by_basic_to_a_proxy_with_ntlm() {
+    for account in ["CORP%5Cada", "ada%40corp.example"] {
+        let heads = Arc::<Mutex<String>>::default();
+        let shared_heads = heads.clone();
+        let mock = start_mock(move |mut stream| {
+            let heads = shared_heads.clone();
+            async move {
+                let head = read_head(&mut stream).await?;
+                heads.lock().unwrap().push_str(&head);
+                stream.write_all(CHALLENGE.replace("Basic", "Basic, NTLM").as_bytes()).await
+            }
+        });
+        let mock = mock.await;
+        assert_rejected(&build_dialer(ModeSetting::Proxy, Some(format!("{account}:secret@{}", mock.address)))).await;
+        let heads = heads.lock().unwrap();
+        assert!(heads.contains("Proxy-Authorization: NTLM") && !heads.contains("Basic"), "{account}: {heads}");
+    }
+}
+
+#[tokio::test]
+async fn only_a_target_that_demands_a_login_gets_the_retry_of_a_rejected_password() {
+    let proxy = LoginProxy::start(CHALLENGE).await;
+    let dialer = proxy.build_dialer("new");
+    proxy.backend.lock().unwrap().is_down = true;
+    assert_rejected(&dialer).await;
+    tokio::time::sleep(FIRST_LOGIN_RETRY_DELAY).await;
+    dial_node(&dialer, &[OPEN_TARGET]).await.unwrap();
+    assert_eq!(proxy.count_failures(), 1);
+    proxy.backend.lock().unwrap().is_down = false;
+    for _ in 0..2 {
+        dial_node(&dialer, &[PROXY_TARGET]).await.unwrap();
+    }
 }

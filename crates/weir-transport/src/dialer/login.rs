@@ -41,6 +41,8 @@ type LoginKey = [u8; 4];
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum LoginResult {
     Accepted,
+    /// The request has succeeded, but its target may need no login.
+    Unchallenged,
     Rejected,
     /// No reply, or a status that a proxy may send before it checks the password.
     Unknown,
@@ -97,11 +99,18 @@ impl LoginRecord {
     fn record_result(&mut self, now: Duration, permit: LoginPermit, result: LoginResult) {
         self.pending_since.take_if(|start| *start == permit.issued_at);
         match result {
-            LoginResult::Accepted => *self = Self { accepted_at: Some(now), ..Self::default() },
+            LoginResult::Unchallenged if self.rejection_count > 0 => {}
+            LoginResult::Accepted | LoginResult::Unchallenged => {
+                *self = Self { accepted_at: Some(now), ..Self::default() }
+            }
             // One failure of the login backend rejects all overlapping requests, and must leave the early retry.
             LoginResult::Rejected if permit.was_accepted && self.rejection_count > 0 => {}
-            // The backend has accepted the password since this request left.
-            LoginResult::Rejected if self.accepted_at.is_some_and(|it| permit.issued_at < it && it <= now) => {}
+            // The backend has accepted the password since this request left. The success of a request that left at the
+            // same time proves nothing, since its target may need no login.
+            LoginResult::Rejected
+                if self
+                    .accepted_at
+                    .is_some_and(|it| permit.issued_at + KNOWN_PASSWORD_REPLY_TIMEOUT <= it && it <= now) => {}
             LoginResult::Rejected => {
                 (self.accepted_at, self.rejected_at) = (None, now);
                 self.rejection_count = self.rejection_count.saturating_add(1);
@@ -152,6 +161,14 @@ impl Login {
                 Decision::Wait => tokio::time::sleep(POLL_INTERVAL).await,
             }
         }
+    }
+
+    /// Whether the proxy has rejected the password, and it may now be sent again.
+    pub async fn is_retry_due(&self) -> bool {
+        let is_due = |record: &mut LoginRecord, now| {
+            record.rejection_count > 0 && now >= record.rejected_at.min(now) + record.get_retry_delay()
+        };
+        self.update_record(is_due).await
     }
 
     pub async fn record_result(&self, permit: LoginPermit, result: LoginResult) {
@@ -312,6 +329,17 @@ mod tests {
         record.record_result(now, later_permit, LoginResult::Accepted);
         record.record_result(now, slow_permit, LoginResult::Rejected);
         take_permit(&mut record, now);
+    }
+
+    #[test]
+    fn targets_that_need_no_login_neither_clear_nor_hide_a_rejection() {
+        let (mut record, instant) = (LoginRecord { accepted_at: Some(START), ..LoginRecord::default() }, POLL_INTERVAL);
+        let [earlier, rejected, later] = [(); 3].map(|()| take_permit(&mut record, START));
+        record.record_result(START + instant, earlier, LoginResult::Unchallenged);
+        record.record_result(START + 2 * instant, rejected, LoginResult::Rejected);
+        record.record_result(START + 3 * instant, later, LoginResult::Unchallenged);
+        let get_result = |second| if second % 7 == 0 { LoginResult::Rejected } else { LoginResult::Unchallenged };
+        assert_eq!(list_login_times(&mut record, 1800, get_result), [30, 31, 32, 33, 34, 35]);
     }
 
     #[test]

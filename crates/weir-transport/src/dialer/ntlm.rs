@@ -59,9 +59,18 @@ fn compute_response(
     (time, client_challenge): ([u8; 8], [u8; 8]),
     target_info: &[u8],
 ) -> Vec<u8> {
-    let key = compute_hmac(&Md4::digest(encode_text(password)), &encode_text(&(user.to_uppercase() + domain)));
+    let key = compute_hmac(&Md4::digest(encode_text(password)), &encode_text(&(convert_to_uppercase(user) + domain)));
     let blob = [&[1, 1, 0, 0, 0, 0, 0, 0], &time[..], &client_challenge, &[0; 4], target_info, &[0; 4]].concat();
     [compute_hmac(&key, &[challenge, &blob].concat()), blob].concat()
+}
+
+/// Windows maps each character to one character, so it keeps `ß`.
+fn convert_to_uppercase(text: &str) -> String {
+    let convert_character = |character: char| match character.to_uppercase() {
+        mut uppercase if uppercase.len() == 1 => uppercase.next().unwrap_or(character),
+        _ => character,
+    };
+    text.chars().map(convert_character).collect()
 }
 
 fn compute_hmac(key: &[u8], message: &[u8]) -> Vec<u8> {
@@ -76,6 +85,13 @@ fn encode_text(text: &str) -> Vec<u8> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn user_name_is_converted_one_character_at_a_time() {
+        let compute = |user| compute_response(["CORP", user, "secret"], &[0; 8], ([0; 8], [0; 8]), &[]);
+        assert_eq!(compute("müller-strauß"), compute("MÜLLER-STRAUß"));
+        assert_ne!(compute("strauß"), compute("STRAUSS"));
+    }
 
     /// MS-NLMP, section 4.2.4.
     #[test]

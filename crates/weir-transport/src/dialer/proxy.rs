@@ -81,14 +81,26 @@ impl Proxy {
         reconnect: impl Fn() -> F,
     ) -> Result<(TcpStream, Duration), DialError> {
         let (mut may_use_kerberos, mut remaining_count) = (true, MAX_METHOD_COUNT);
+        // A proxy may admit anyone to some targets, so only one that has demanded a login can test a rejected password.
+        let mut is_challenged = false;
         loop {
             let schemes = self.schemes.lock().expect("no code panics while it holds the schemes").clone();
             let token = self.create_token(&schemes, may_use_kerberos, reply_timeout).await;
-            let (has_token, scheme) = (token.is_some(), self.select_password_scheme(&schemes));
-            let error = match self.try_method(stream, target, reply_timeout, token, scheme).await {
+            let is_probe = match &self.login {
+                Some(login) if !is_challenged && token.is_none() => login.is_retry_due().await,
+                _ => false,
+            };
+            let (has_token, scheme) = (token.is_some(), self.select_password_scheme(&schemes).filter(|_| !is_probe));
+            let error = match self.try_method(stream, target, reply_timeout, token, scheme, is_challenged).await {
                 Ok(connection) => return Ok(connection),
                 Err(error) => error,
             };
+            is_challenged = true;
+            // Some proxies refuse a request without a password, and send no challenge.
+            if is_probe && matches!(error, DialError::ProxyRefused { status: 401 | 403, .. }) {
+                stream = reconnect().await?;
+                continue;
+            }
             let DialError::ProxyAuthentication { schemes: offered, .. } = &error else { return Err(error) };
             self.schemes.lock().expect("no code panics while it holds the schemes").clone_from(offered);
             may_use_kerberos &= !has_scheme(&schemes, NEGOTIATE);
@@ -118,7 +130,7 @@ impl Proxy {
     /// Before the proxy has named its `schemes`, Basic saves a round trip. It would expose a domain's password, though.
     fn select_password_scheme(&self, schemes: &[String]) -> Option<&'static str> {
         let account = self.login.as_ref()?.credentials.split(|&byte| byte == b':').next()?;
-        let is_domain_account = account.contains(&b'\\');
+        let is_domain_account = account.iter().any(|byte| b"\\@".contains(byte));
         let order = if is_domain_account { [NTLM, BASIC, NEGOTIATE] } else { [BASIC, NTLM, NEGOTIATE] };
         order
             .into_iter()
@@ -134,6 +146,7 @@ impl Proxy {
         reply_timeout: Duration,
         token: Option<Vec<u8>>,
         scheme: Option<&'static str>,
+        is_challenged: bool,
     ) -> Result<(TcpStream, Duration), DialError> {
         let permit = match &self.login {
             Some(login) if token.is_none() && scheme.is_some() => login.acquire_permit().await,
@@ -154,7 +167,8 @@ impl Proxy {
             let (result, reply_time) = (result.unwrap_or(Err(late_error)), start.elapsed());
             if let Some(((login, permit), scheme)) = login {
                 let login_result = match &result {
-                    Ok(()) => LoginResult::Accepted,
+                    Ok(()) if is_challenged => LoginResult::Accepted,
+                    Ok(()) => LoginResult::Unchallenged,
                     Err(DialError::ProxyAuthentication { schemes, .. }) if is_rejection(scheme, schemes) => {
                         LoginResult::Rejected
                     }
