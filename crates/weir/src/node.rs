@@ -8,8 +8,9 @@ use prometheus_client::{
     registry::Registry,
 };
 use tokio::net::TcpListener;
+use weir_directory::StateDirectory;
 use weir_endpoint::{Client, ClientOptions};
-use weir_local::{Interfaces, Listeners};
+use weir_local::{BindError, Interfaces, Listeners, LocalConfig};
 
 use crate::{
     config::{Config, select_default_forwards},
@@ -25,15 +26,7 @@ pub async fn run_client(config: Config) -> Result<()> {
     let process = Process::start("client", &config).await?;
     let state_directory = config.get_state_directory()?;
     let settings = config.load_client_settings();
-    let listeners = match Listeners::bind(&settings.local, &state_directory).await {
-        // A client that did not start could never receive a corrected default.
-        Err(error) if settings.local != config.client.local => {
-            let listeners = Listeners::bind(&config.client.local, &state_directory).await?;
-            tracing::warn!(event = "default_not_applied", error = format!("{:#}", anyhow::Error::from(error)));
-            listeners
-        }
-        result => result?,
-    };
+    let listeners = bind_listeners(settings.local.clone(), &config.client.local, &state_directory).await?;
     let client = Client::start(ClientOptions {
         state_directory: state_directory.clone(),
         dialer: config.create_dialer()?,
@@ -54,6 +47,35 @@ pub async fn run_client(config: Config) -> Result<()> {
     // It owns the ports, which therefore close before the shutdown.
     let update_interfaces = update_interfaces(config, interfaces, client.clone(), reload_signal);
     process.run(collect_metrics, update_interfaces, client.drain_streams(), client.shutdown()).await
+}
+
+/// Binds `merged`. Each address of the network's defaults that fails gives way to that of `own`, because a client that
+/// did not start could never receive a corrected default.
+async fn bind_listeners(
+    mut merged: LocalConfig,
+    own: &LocalConfig,
+    state_directory: &StateDirectory,
+) -> Result<Listeners> {
+    loop {
+        let error = match Listeners::bind(&merged, state_directory).await {
+            Ok(listeners) => return Ok(listeners),
+            Err(error) => error,
+        };
+        let keys = match &error {
+            BindError::Listen { key, .. } | BindError::NotLoopback { key, .. } => vec![key],
+            BindError::SharedPort { key, other_key, .. } => vec![key, other_key],
+            BindError::AlreadyRunning { .. } | BindError::ControlFile { .. } => Vec::new(),
+        };
+        let revert_default = |key: &String| match key.as_str() {
+            "socks" => std::mem::replace(&mut merged.socks, own.socks) != own.socks,
+            "http" => std::mem::replace(&mut merged.http, own.http) != own.http,
+            _ => false,
+        };
+        if !keys.into_iter().any(revert_default) {
+            return Err(error.into());
+        }
+        tracing::warn!(event = "default_not_applied", error = format!("{:#}", anyhow::Error::from(error)));
+    }
 }
 
 /// Applies the file's forwards on SIGHUP, and the network's forwards and `allowed_hosts` whenever they change.

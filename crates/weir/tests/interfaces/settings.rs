@@ -283,3 +283,18 @@ fn client_starts_with_the_defaults_that_its_file_leaves_out_and_despite_a_busy_p
     assert_eq!(restart_client(&mut fixture)["socks"], "127.0.0.1:1080");
     fixture.get_client_node().wait_for_events("default_not_applied", 1);
 }
+
+#[test]
+fn busy_default_of_one_proxy_leaves_the_default_of_the_other() {
+    let mut fixture = Fixture::start(&[]);
+    let (client, busy_port) = (fixture.client.clone(), MockServer::start());
+    remove_client_keys(&fixture, &["socks", "http"]);
+    apply_client_defaults(&fixture, &format!("socks = '{}'\nhttp = '{}'", client.socks, busy_port.address()));
+    fixture.get_client_node().kill();
+    fixture.network.restart_node(&client.name);
+    fixture.get_client_node().wait_until_started();
+    let listeners = wait_for_value("the client answers", || {
+        Some(client.get_status()["listeners"].take()).filter(|listeners| listeners["control"].is_string())
+    });
+    assert_eq!([&listeners["socks"], &listeners["http"]], [&client.socks.to_string(), "127.0.0.1:8118"]);
+}
