@@ -14,7 +14,8 @@ use hyper::{
 use rustls::{ClientConfig, RootCertStore, crypto::aws_lc_rs::default_provider, pki_types::ServerName};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_rustls::TlsConnector;
-use url::{Host, Position, Url};
+pub use url::Url;
+use url::{Host, Position};
 use weir_transport::{Dialer, HandshakeError, Socket};
 
 use crate::{

@@ -3,7 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     io,
-    net::{IpAddr, ToSocketAddrs, UdpSocket},
+    net::{IpAddr, SocketAddr, ToSocketAddrs, UdpSocket},
     sync::{Arc, mpsc},
     time::Duration,
 };
@@ -14,9 +14,10 @@ use futures_util::{
 };
 use parking_lot::Mutex;
 use tokio::{
-    net::lookup_host,
+    net::{TcpStream, lookup_host},
     runtime::Handle,
     sync::watch,
+    task::spawn_blocking,
     time::{sleep, timeout},
 };
 use weir_transport::DeviceBypass;
@@ -26,6 +27,7 @@ use crate::{address_book::AddressBook, dns::router::Router};
 /// A dial waits this long for the helper to withdraw a route.
 const EXCLUSION_TIMEOUT: Duration = Duration::from_secs(1);
 const EXCLUSION_POLL_INTERVAL: Duration = Duration::from_millis(5);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// A PAC file can name any number of hosts.
 const MAX_HOST_COUNT: usize = 4096;
 
@@ -64,6 +66,18 @@ impl Bypass {
             }
         });
         is_complete
+    }
+
+    /// Connects to `host` as if there were no device.
+    pub async fn connect_directly(self: &Arc<Self>, host: &str, port: u16) -> io::Result<TcpStream> {
+        let (bypass, name) = (self.clone(), host.to_owned());
+        let addresses = match host.parse() {
+            Ok(address) => vec![address],
+            Err(_) => spawn_blocking(move || bypass.look_up_name(&name)).await??,
+        };
+        self.exclude_addresses(host.into(), addresses.clone()).await;
+        let addresses = addresses.into_iter().filter(|&it| !self.is_captured(it)).map(|it| SocketAddr::new(it, port));
+        timeout(CONNECT_TIMEOUT, TcpStream::connect(&*Vec::from_iter(addresses))).await?
     }
 
     fn is_synthetic(&self, address: IpAddr) -> bool {

@@ -1,9 +1,15 @@
 //! Opens a stream for each connection of an application.
 
-use std::{io, net::SocketAddr, os::fd::AsRawFd, sync::Arc, time::Duration};
+use std::{
+    fs, io,
+    net::SocketAddr,
+    os::fd::{AsRawFd, BorrowedFd},
+    sync::Arc,
+    time::Duration,
+};
 
-use socket2::{Domain, Socket, TcpKeepalive, Type};
-use tokio::{net::TcpStream, time::timeout};
+use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
+use tokio::{io::copy_bidirectional, net::TcpStream, task::spawn_blocking, time::timeout};
 use weir_transport::{local_socket, platform};
 
 use crate::{session::DeviceContext, splicer::Attempt};
@@ -12,12 +18,20 @@ use crate::{session::DeviceContext, splicer::Attempt};
 const MIRROR_TIMEOUT: Duration = Duration::from_secs(10);
 /// Connection tracking forgets a half-closed connection after 60 s, and a firewall then drops the service's reply.
 const PROBE_INTERVAL: Duration = Duration::from_secs(20);
+/// The GSSAPI library asks a KDC for the proxy's ticket through sockets of its own, which the dialer cannot keep out of
+/// the device. No stream can carry them before the client has that ticket.
+const KERBEROS_PORT: u16 = 88;
+/// Limits one exchange with a KDC.
+const KDC_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub async fn serve_attempt(session: Arc<DeviceContext>, attempt: Attempt) {
     match open_stream(&session, attempt).await {
-        Ok(_) => session.splicer.lock().accept_attempt(attempt),
+        Ok(()) => session.splicer.lock().accept_attempt(attempt),
         // The mirror of an earlier connection with these addresses is still open, or the SYN was a late duplicate.
-        Err(error) if error.kind() == io::ErrorKind::AddrNotAvailable => session.splicer.lock().forget_attempt(attempt),
+        Err(error) if error.kind() == io::ErrorKind::AddrNotAvailable => {
+            session.splicer.lock().forget_attempt(attempt);
+            _ = spawn_blocking(move || probe_mirror(attempt)).await;
+        }
         Err(error) => {
             tracing::debug!(event = "tun_connection_refused", address = %attempt.key.remote, %error);
             session.splicer.lock().refuse_attempt(attempt);
@@ -25,26 +39,65 @@ pub async fn serve_attempt(session: Arc<DeviceContext>, attempt: Attempt) {
     }
 }
 
-async fn open_stream(session: &DeviceContext, attempt: Attempt) -> io::Result<weir_endpoint::Attached> {
+async fn open_stream(session: &DeviceContext, attempt: Attempt) -> io::Result<()> {
     if !session.gateway.allows_socket(attempt.key.local, attempt.key.remote) {
         return Err(io::Error::other("the socket belongs to another user"));
     }
     let destination =
         session.find_destination(attempt.key.remote).ok_or(io::Error::other("no name has the address"))?;
+    if attempt.key.remote.port() == KERBEROS_PORT && has_own_socket(attempt.key.local, |_| true) {
+        let mut server = session.bypass.connect_directly(destination.host(), KERBEROS_PORT).await?;
+        let mut socket = open_mirror(session, attempt).await?;
+        session.splicer.lock().accept_attempt(attempt);
+        return timeout(KDC_TIMEOUT, copy_bidirectional(&mut socket, &mut server)).await?.map(drop);
+    }
     let service = session.gateway.client().resolve_stream_service(&destination).await.map_err(io::Error::other)?;
+    let socket = open_mirror(session, attempt).await?;
+    let uncaptured_hosts = session.bypass.infrastructure_hosts.lock().clone();
+    let result = session.gateway.attach_socket(service, destination, socket, attempt.key.local, uncaptured_hosts).await;
+    result.map(drop).map_err(|error| io::Error::other(error.reason))
+}
+
+/// Makes the mirror of an earlier connection send a keepalive probe. A connecting application answers it with a reset,
+/// which frees the addresses for its next SYN. A firewall would drop that SYN if it were passed to the mirror instead.
+fn probe_mirror(attempt: Attempt) {
+    has_own_socket(attempt.mirror, |socket| {
+        socket.peer_addr().is_ok_and(|peer| peer.as_socket() == Some(attempt.key.remote))
+            && socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(Duration::from_secs(1))).is_ok()
+    });
+}
+
+/// Whether `is_match` holds for a TCP socket of this process that has the address `local`.
+fn has_own_socket(local: SocketAddr, is_match: impl Fn(SockRef<'_>) -> bool) -> bool {
+    let entries = fs::read_dir("/proc/self/fd").into_iter().flatten().flatten();
+    entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok()).any(|descriptor| {
+        // SAFETY: nothing closes, reads or writes through it, and every call fails if its owner has closed it.
+        let descriptor = unsafe { BorrowedFd::borrow_raw(descriptor) };
+        let socket = SockRef::from(&descriptor);
+        socket.local_addr().is_ok_and(|it| it.as_socket() == Some(local))
+            && socket.r#type().is_ok_and(|it| it == Type::STREAM)
+            && is_match(socket)
+    })
+}
+
+async fn open_mirror(session: &DeviceContext, attempt: Attempt) -> io::Result<TcpStream> {
     let socket = {
         // While this lock is held, the splicer cannot see the SYN.
         let mut splicer = session.splicer.lock();
-        connect_mirror(attempt.mirror, attempt.key.remote).inspect(|_| splicer.announce_mirror(attempt))?
+        let mut results =
+            session.pool.list_mirrors(attempt.mirror).map(|it| (it, connect_mirror(it, attempt.key.remote)));
+        let is_port_taken =
+            |result: &io::Result<_>| result.as_ref().is_err_and(|it| it.kind() == io::ErrorKind::AddrInUse);
+        let (mirror, result) = results.find(|(_, result)| !is_port_taken(result)).ok_or(io::ErrorKind::AddrInUse)?;
+        let socket = result?;
+        if mirror != attempt.mirror {
+            splicer.move_mirror(attempt, mirror);
+        }
+        splicer.announce_mirror(attempt);
+        socket
     };
     timeout(MIRROR_TIMEOUT, socket.writable()).await??;
-    socket.take_error()?.map_or(Ok(()), Err)?;
-    let uncaptured_hosts = session.bypass.infrastructure_hosts.lock().clone();
-    session
-        .gateway
-        .attach_socket(service, destination, socket, attempt.key.local, uncaptured_hosts)
-        .await
-        .map_err(|error| io::Error::other(error.reason))
+    socket.take_error()?.map_or(Ok(socket), Err)
 }
 
 /// No `connect` of the computer chooses a port that a socket has bound, so only a port that `connect` cannot give is bound.

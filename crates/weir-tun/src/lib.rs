@@ -13,6 +13,7 @@ mod device;
 mod dns;
 mod handshake;
 mod helper;
+mod login_host;
 mod metrics;
 mod names;
 mod packet;
@@ -23,6 +24,7 @@ mod session;
 mod splicer;
 
 pub use helper::{HelperOptions, restore_system, serve_helper};
+pub use login_host::LoginHost;
 pub use pool::Pool;
 pub use protocol::is_helper_running;
 pub use session::Tun;

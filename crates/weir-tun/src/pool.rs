@@ -23,7 +23,7 @@ pub enum Side {
     Application = 1,
     /// The source of the client's socket for such a connection, which has the same port.
     Mirror = 2,
-    /// The same for an application's privileged port, to which `FIRST_USER_PORT` is added.
+    /// The same for an application's privileged port, to which a multiple of `FIRST_USER_PORT` is added.
     PrivilegedMirror = 3,
 }
 
@@ -91,12 +91,19 @@ impl Pool {
             (Side::Application, port @ ..FIRST_USER_PORT) => (Side::PrivilegedMirror, port + FIRST_USER_PORT),
             (Side::Application, port) => (Side::Mirror, port),
             (Side::Mirror, port @ FIRST_USER_PORT..) => (Side::Application, port),
-            (Side::PrivilegedMirror, port) if port / FIRST_USER_PORT == 1 => {
-                (Side::Application, port - FIRST_USER_PORT)
-            }
+            (Side::PrivilegedMirror, port @ FIRST_USER_PORT..) => (Side::Application, port % FIRST_USER_PORT),
             _ => return None,
         };
         Some(SocketAddr::new(self.get_address(side, address.is_ipv6()), port))
+    }
+
+    /// Returns `mirror`, and then the other addresses that map back to the same application's. Only a privileged port has
+    /// any, since only its mirror can have the port of another program's listener.
+    pub(crate) fn list_mirrors(self, mirror: SocketAddr) -> impl Iterator<Item = SocketAddr> {
+        let is_privileged = self.find_side(mirror.ip()) == Some(Side::PrivilegedMirror);
+        let ports = (FIRST_USER_PORT + mirror.port() % FIRST_USER_PORT..=u16::MAX).step_by(FIRST_USER_PORT.into());
+        let other_ports = ports.filter(move |&port| is_privileged && port != mirror.port());
+        [mirror].into_iter().chain(other_ports.map(move |port| SocketAddr::new(mirror.ip(), port)))
     }
 }
 
@@ -112,7 +119,10 @@ mod tests {
                 let address = SocketAddr::new(pool.get_address(side, is_ipv6), port);
                 let mirror = pool.mirror_address(address);
                 assert!(side != Side::Application || mirror.unwrap().port() >= FIRST_USER_PORT);
-                assert!(mirror.is_none_or(|mirror| pool.mirror_address(mirror) == Some(address)), "{address}");
+                if let Some(mirror) = mirror {
+                    let mut images = pool.list_mirrors(mirror).map(|it| pool.mirror_address(it).unwrap());
+                    assert!(images.all(|it| pool.list_mirrors(it).any(|it| it == address)), "{address}");
+                }
             }
         }
     }

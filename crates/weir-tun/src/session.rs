@@ -112,6 +112,7 @@ pub(crate) struct DeviceContext {
     pub network: watch::Sender<NetworkState>,
     pub bypass: Arc<Bypass>,
     pub has_dns_over_tcp: bool,
+    pub state_directory: StateDirectory,
     /// Set while the last fetch for an unknown name has failed, so that the name may be a new service's.
     pub fetch_failed_at: Mutex<Option<tokio::time::Instant>>,
     /// The names below wildcards that their sites have resolved.
@@ -182,6 +183,7 @@ async fn run_session(
         network: watch::Sender::new(state),
         bypass: Bypass::new(router.clone(), book).into(),
         has_dns_over_tcp,
+        state_directory: state_directory.clone(),
         fetch_failed_at: Mutex::default(),
         verified_names: Mutex::default(),
         router,

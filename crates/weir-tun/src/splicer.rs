@@ -61,11 +61,13 @@ pub struct Splicer<F> {
     pool: Pool,
     send_packet: F,
     handshakes: HashMap<FlowKey, Handshake>,
+    /// The mirrors of privileged ports whose first choice was in use. An entry also serves later connections.
+    moved_mirrors: HashMap<FlowKey, SocketAddr>,
 }
 
 impl<F: FnMut(&[u8])> Splicer<F> {
     pub fn new(pool: Pool, send_packet: F) -> Self {
-        Self { pool, send_packet, handshakes: HashMap::new() }
+        Self { pool, send_packet, handshakes: HashMap::new(), moved_mirrors: HashMap::new() }
     }
 
     pub fn handle_packet<'a>(&mut self, bytes: &'a mut [u8]) -> Option<Event<'a>> {
@@ -88,6 +90,7 @@ impl<F: FnMut(&[u8])> Splicer<F> {
             return Some(Event::Dropped("foreign_source"));
         };
         let key = FlowKey { local: if is_application { source } else { peer }, remote };
+        let peer = *self.moved_mirrors.get(&key).filter(|_| is_application).unwrap_or(&peer);
         if header.syn {
             return match (header.ack, is_application) {
                 (false, true) => self.handle_application_syn(key, peer, header),
@@ -176,6 +179,11 @@ impl<F: FnMut(&[u8])> Splicer<F> {
     /// The client's socket has called `connect`, so no other socket has the mirror's addresses.
     pub fn announce_mirror(&mut self, attempt: Attempt) {
         self.find_handshake(attempt).into_iter().for_each(|handshake| handshake.is_mirror_connecting = true);
+    }
+
+    /// Sends the application's segments to `mirror` instead of `attempt.mirror`.
+    pub fn move_mirror(&mut self, attempt: Attempt, mirror: SocketAddr) {
+        self.moved_mirrors.insert(attempt.key, mirror);
     }
 
     /// Completes the application's handshake.

@@ -7,11 +7,11 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow};
-use weir_directory::Name;
+use weir_directory::{Name, StateDirectory};
 use weir_enrollment::{
     Login,
     api::{NETWORK_DOCUMENT_PATH, NetworkDocument},
-    web::{WebRequest, parse_secure_url},
+    web::{Url, WebRequest, parse_secure_url},
 };
 use weir_transport::Dialer;
 
@@ -53,10 +53,17 @@ pub async fn run_login(config: Config, args: LoginArgs) -> Result<()> {
     let login = Login::start(&dialer, &state_directory, network, device, args.replace).await?;
     let browser = create_browser_command();
     let default_flow = if browser.is_none() && login.has_device_flow() { Flow::Code } else { Flow::Browser };
+    let mut exemption = None;
+    let mut exempt_host = |host: Option<&str>| exemption = host.map(|host| exempt_from_device(&state_directory, host));
     let identity = if args.flow.unwrap_or(default_flow) == Flow::Code {
-        login.run_device_flow(|url, code| eprintln!("Open {url} on any device, and enter the code {code}")).await?
+        let show_code = |url: &Url, code: &str| {
+            exempt_host(url.host_str());
+            eprintln!("Open {url} on any device, and enter the code {code}");
+        };
+        login.run_device_flow(show_code).await?
     } else {
-        let open_url = |url: &_| {
+        let open_url = |url: &Url| {
+            exempt_host(url.host_str());
             eprintln!("Sign in with your browser. If none opens, go to:\n{url}");
             if let Some(mut command) = browser {
                 let _ = command
@@ -71,6 +78,15 @@ pub async fn run_login(config: Config, args: LoginArgs) -> Result<()> {
     };
     report_enrollment(config, previous, &identity).await
 }
+
+/// Keeps `host` out of a running client's TUN device until the result is dropped. A first login has no state directory yet.
+#[cfg(target_os = "linux")]
+fn exempt_from_device(state_directory: &StateDirectory, host: &str) -> Option<weir_tun::LoginHost> {
+    weir_tun::LoginHost::publish(state_directory.path(), host).ok()
+}
+
+#[cfg(not(target_os = "linux"))]
+fn exempt_from_device(_: &StateDirectory, _: &str) {}
 
 /// `network` is `HOST`, `HOST:PORT` or an `https` URL.
 async fn discover_network(dialer: &Dialer, network: &str) -> Result<NetworkDocument> {

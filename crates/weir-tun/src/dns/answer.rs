@@ -13,7 +13,7 @@ use super::{
     Responder,
     message::{Query, is_truncated},
 };
-use crate::session::DeviceContext;
+use crate::{LoginHost, session::DeviceContext};
 
 /// A stub resolver gives up after 5 s and asks again, which an unknown name should not need.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(3);
@@ -68,6 +68,15 @@ async fn answer_query(session: &DeviceContext, query: &Query<'_>) -> Option<Vec<
     // After a failure, the resolver repeats a relay's name with a search domain, which a wildcard may cover.
     if session.bypass.router.strip_search_domains(name).into_iter().any(|it| it.contains('.') && hosts.contains(it)) {
         return Some(query.reply_without_records(RCODE::NameError));
+    }
+    // A provider that only its site's DNS knows stays a service.
+    if LoginHost::is_published(session.state_directory.path(), name)
+        && !timeout(FETCH_TIMEOUT, session.bypass.router.resolve_without_device(name))
+            .await
+            .unwrap_or_default()
+            .is_empty()
+    {
+        return None;
     }
     let service = name.strip_suffix(DOMAIN_SUFFIX);
     let is_listed = || match (client.get_directory(), service, record_type) {

@@ -75,3 +75,75 @@ fn proxy_of_a_pac_file_is_dialed_outside_the_device_and_its_name_stays_captured(
     assert!(list_counters().contains("\"weir0\" tcp dport 3128 counter packets 0 "), "{}", list_counters());
     assert!(is_synthetic(resolve_name(&client, "app.corp.example")));
 }
+
+#[test]
+fn provider_below_a_wildcard_is_captured_except_during_a_login() {
+    require_lab!();
+    let (_deployment, client) = start_site();
+    crate::targets::serve_dns(&client, "127.0.0.1", |name, is_ipv4| {
+        Some(if name.starts_with(b"\x08internal") {
+            (3, Vec::new())
+        } else {
+            (0, HOTEL_ADDRESS.repeat(is_ipv4.into()))
+        })
+    });
+    let (_helper, state_directory) = (start_helper(&client), client.get_state_directory());
+    let login = weir_tun::LoginHost::publish(state_directory.path(), "login.plant.example").unwrap();
+    assert_eq!(resolve_name(&client, "login.plant.example"), Some(HOTEL_ADDRESS.into()));
+    assert!(is_synthetic(resolve_name(&client, "a.plant.example")));
+    drop(login);
+    wait_until("the name is captured again", || is_synthetic(resolve_name(&client, "login.plant.example")));
+    let _login = weir_tun::LoginHost::publish(state_directory.path(), "internal.plant.example").unwrap();
+    assert!(is_synthetic(resolve_name(&client, "internal.plant.example")));
+}
+
+#[test]
+fn client_without_a_link_gets_its_proxy_ticket_from_a_kdc_that_is_a_service() {
+    require_lab!();
+    let (deployment, mut client) = start_site();
+    let office = deployment.lab.add_host("office").unwrap();
+    let IpAddr::V4(office_address) = office.get_address() else { panic!("the office has no IPv4 address") };
+    mount_unpacked_programs(&office, deployment.directory());
+    let script = "samba-tool spn add -s /run/smb.conf HTTP/proxy.corp.example 'dc$'";
+    let _samba = start_domain_controller(&office, &office_address.to_string(), script);
+    add_services(
+        &deployment,
+        "[[service]]\nname = 'kdc'\nsite = 'site'\nhosts = ['dc.corp.example']\nports = [88, '88/udp']\n",
+    );
+    client.read_json(&["status"]);
+    mount_unpacked_programs(&client.host, client.directory());
+    client.host.set_firewall(weir_lab::Firewall::Open).unwrap();
+    crate::targets::serve_dns(&client, "127.0.0.1", move |_, is_ipv4| {
+        Some((0, office_address.octets().repeat(is_ipv4.into())))
+    });
+    let krb5_conf = "[libdefaults]\ndefault_realm = CORP.EXAMPLE\ndns_canonicalize_hostname = false\n\
+                     [realms]\nCORP.EXAMPLE = {\nkdc = dc.corp.example\n}\n";
+    fs::write(client.directory().join("krb5.conf"), krb5_conf).unwrap();
+    let variables =
+        [("HTTPS_PROXY", "proxy.corp.example:3128"), ("KRB5_CONFIG", "krb5.conf"), ("KRB5CCNAME", "FILE:tickets")];
+    client.environment = variables.map(|(name, value)| (name.into(), value.into())).into();
+    read_output(
+        client.create_host_command("sh").args(["-c", &format!("echo {DOMAIN_PASSWORD} | kinit Administrator")]),
+    );
+    client.start();
+    let _helper = Process::spawn(&mut client.create_command(&["tun", "serve", "--user", "root"]));
+    wait_until("the KDC's name is captured", || is_synthetic(resolve_name(&client, "dc.corp.example")));
+
+    deployment.relays.iter().for_each(|relay| relay.kill());
+    let (proxy, requests) = (listen_on_all_addresses(&office, 3128), Arc::new(Mutex::new(String::new())));
+    let recorded_requests = requests.clone();
+    std::thread::spawn(move || {
+        for mut stream in proxy.incoming().flatten() {
+            let lines = io::BufRead::lines(io::BufReader::new(&stream)).map_while(Result::ok);
+            let head: String = lines.take_while(|line| !line.is_empty()).collect();
+            recorded_requests.lock().unwrap().push_str(&head);
+            _ = stream.write_all(b"HTTP/1.1 407 Login\r\nProxy-Authenticate: Negotiate\r\n\r\n");
+        }
+    });
+    wait_until("the proxy gets a ticket", || {
+        let _ = client.create_command(&["status"]).output();
+        requests.lock().unwrap().contains("Proxy-Authorization: Negotiate ")
+    });
+    assert!(is_synthetic(resolve_name(&client, "dc.corp.example")));
+    assert!(connect_to_host(&client, "dc.corp.example", 88).is_err(), "another program has bypassed the device");
+}

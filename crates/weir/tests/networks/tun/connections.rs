@@ -96,6 +96,53 @@ fn source_port_may_be_privileged_and_reused_at_once() {
     }
 }
 
+/// Connects from `port`, as soon as the previous socket with these addresses has closed.
+fn connect_from_port(client: &HostedNode, port: u16, address: SocketAddr) -> TcpStream {
+    let connect = || {
+        let socket = rustix::net::socket(AddressFamily::INET, SocketType::STREAM, None).unwrap();
+        rustix::net::sockopt::set_socket_reuseaddr(&socket, true).unwrap();
+        rustix::net::bind(&socket, &SocketAddr::from(([0; 4], port))).unwrap();
+        match rustix::net::connect(&socket, &address) {
+            Err(rustix::io::Errno::ADDRNOTAVAIL) => None,
+            result => Some(result.map(|()| TcpStream::from(socket)).unwrap()),
+        }
+    };
+    client.host.run(|| wait_for_value("the port is free", connect))
+}
+
+#[test]
+fn privileged_source_port_works_beside_listeners_on_its_mirror_ports() {
+    require_lab!();
+    let (deployment, client) = start_site();
+    let (_helper, listener) = (start_helper(&client), listen_on_all_addresses(&deployment.connector.host, 80));
+    let (address, mut local_listeners) = (resolve_address(&client, "app.corp.example", 80), Vec::new());
+    for index in 1..4 {
+        local_listeners.push(listen_on_all_addresses(&client.host, 859 + 1024 * index));
+        let mut application = connect_from_port(&client, 859, address);
+        application.write_all(b"request").unwrap();
+        let (mut service, mut request) = (listener.accept().unwrap().0, [0; 7]);
+        service.read_exact(&mut request).and_then(|()| service.write_all(&request)).unwrap();
+        drop(service);
+        assert_eq!(io::read_to_string(application).unwrap(), "request");
+    }
+}
+
+#[test]
+fn source_port_of_a_connection_that_its_service_keeps_open_is_reused_before_the_next_probe() {
+    require_lab!();
+    let (deployment, client) = start_site();
+    let (_helper, listener) = (start_helper(&client), listen_on_all_addresses(&deployment.connector.host, 80));
+    let (address, mut services) = (resolve_address(&client, "app.corp.example", 80), Vec::new());
+    for port in [700, 700, 23_000, 23_000, 23_000] {
+        let started_at = std::time::Instant::now();
+        connect_from_port(&client, port, address).write_all(b"request").unwrap();
+        // The mirror's keepalive probe would end the earlier connection after 20 s.
+        assert!(started_at.elapsed().as_secs() < 12, "port {port}: {:?}", started_at.elapsed());
+        services.push(listener.accept().unwrap().0);
+        assert_eq!(io::read_to_string(services.last().unwrap()).unwrap(), "request");
+    }
+}
+
 #[test]
 fn connections_use_no_more_ephemeral_ports_than_plain_tcp() {
     require_lab!();

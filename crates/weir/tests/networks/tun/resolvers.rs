@@ -108,9 +108,9 @@ fn domains_of_other_links_take_no_service_and_keep_their_own_names() {
     let run_script = |script: &str| read_output(client.host.command("sh").args(["-ec", script]));
     run_script(
         "ip link add vpn0 type veth peer name vpn1; ip link set vpn1 up; ip link set vpn0 up
-         ip address add 10.77.0.7/24 dev vpn0; resolvectl dns vpn0 10.77.0.7; resolvectl default-route vpn0 no",
+         ip address add 10.66.0.7/24 dev vpn0; resolvectl dns vpn0 10.66.0.7; resolvectl default-route vpn0 no",
     );
-    let log = start_name_servers(&client, &["127.0.0.1", "10.77.0.7"]);
+    let log = start_name_servers(&client, &["127.0.0.1", "10.66.0.7"]);
     let domains = ["example", "corp.example", ".", "plant.example", "york.plant.example", "app.corp.example", "other"];
     let expected = domains.map(|domain| {
         run_script(&format!("resolvectl domain vpn0 '~{domain}'"));
