@@ -15,4 +15,8 @@ Each row has both causes, and behind a proxy the kill itself arrives as the prox
 
 **What was done.** [links-2](links-2.md) makes the 4 s hold behind a client's queue.
 
+**Other separations that fail.** A kill closes all links at once, and a firewall each at its next ping. But a restarted proxy also closes all at once, and a kill whose FINs are lost shows at the next ping. A connector could tell its relays that it uses a proxy, so that they take each close for silence. A killed connector there would then keep its streams for their lease, which the table forbids.
+
+**What holds.** `failure::ambiguity::a_stopped_proxy_of_the_site_looks_like_a_killed_connector` runs both cases on one seed. The relays and the client send records of the same sizes at the same times until the reset. After the proxy's return, both ends of each stream have a reset, and a new stream works.
+
 **Test.** `failure::evidence::known_issues::streams_survive_8_seconds_of_closed_links_at_their_site` is expected to fail.

@@ -10,4 +10,6 @@ A stopped process differs, since its kernel still acknowledges the relays' pings
 
 **What was done.** The row now needs a replica that has really been attached throughout ([history-2](history-2.md)), and a check that no other relay has the connector ([scale-2](scale-2.md)).
 
+**What holds.** `failure::ambiguity::a_connector_that_is_cut_off_beside_a_replica_looks_like_one_without_power` runs both cases on one seed. All other hosts send records of the same sizes at the same times until the reset. After the return, both ends of each stream have a reset, and a new stream works. Without a replica, `streams_survive_10_minutes_without_their_site` loses none.
+
 **Test.** `failure::leases::a_silent_connector_beside_a_replica_resets_after_30_seconds_and_new_streams_do_not_wait` asserts the reset.

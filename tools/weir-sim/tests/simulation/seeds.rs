@@ -155,6 +155,9 @@ fn the_checks_find_a_stuck_stream() -> TestResult {
 mod known_issues {
     use super::*;
 
+    /// The longest wait beyond its deadline that `docs/known-issues.md` states.
+    const MAX_EXCESS_SECONDS: f64 = 15.0;
+
     /// These have a degraded relay, or a long or slow path. See `journal/bugs/failover-119.md`.
     #[test]
     fn few_delays_exceed_the_bounds_of_their_classes() {
@@ -162,7 +165,13 @@ mod known_issues {
             530071986, 560000590, 560002092, 560017596, 700040292, 700052862, 700090445, 700136302, 700144730,
             700158766, 700160966, 700176142, 700192602, 540012320, 540013934, 550044060, 550059076, 550061696,
         ];
-        assert_failure_count(seeds, 1, "for more than 5 s", |seed| run_scenario(seed, None, false).map(drop));
+        let check = |seed| run_scenario(seed, None, false).map(drop);
+        for (seed, message) in assert_failure_count(seeds, 1, "for more than 5 s, by ", check) {
+            let excess = message.split_once("for more than 5 s, by ").unwrap().1.split_whitespace().next().unwrap();
+            // A shorter unit, such as `ms`, leaves a letter that does not parse.
+            let is_bounded = excess.trim_end_matches('s').parse().ok().is_none_or(|it: f64| it <= MAX_EXCESS_SECONDS);
+            assert!(is_bounded, "seed {seed}: {message}");
+        }
     }
 
     /// See `journal/bugs/late-break-report.md`.
@@ -183,6 +192,7 @@ mod known_issues {
     #[test]
     fn few_scenarios_that_once_failed_have_a_delay_among_three_relays_with_their_own_lease() {
         let check = |seed| assert_absent(KnownIssue::DelayAmongThreeRelays, seed, None);
-        assert_failure_count(FAILED_SEEDS, 6, "shows DelayAmongThreeRelays", check);
+        let failures = assert_failure_count(FAILED_SEEDS, 6, "shows DelayAmongThreeRelays", check);
+        assert!(!failures.is_empty(), "no seed shows the delay; replace the seeds, or remove the known issue");
     }
 }

@@ -453,7 +453,7 @@ fn a_replica_on_other_relays_counts_after_about_30_seconds_too() -> TestResult {
 }
 
 /// Cuts all paths between `group` and the other hosts. Returns all hosts.
-fn cut_off_group(simulation: &mut Simulation, group: &[HostId]) -> Result<Vec<HostId>, Failure> {
+pub(super) fn cut_off_group(simulation: &mut Simulation, group: &[HostId]) -> Result<Vec<HostId>, Failure> {
     let hosts =
         [Role::Relay, Role::Client, Role::Connector].map(|role| simulation.topology().select_hosts(role)).concat();
     for &outer in hosts.iter().filter(|host| !group.contains(host)) {

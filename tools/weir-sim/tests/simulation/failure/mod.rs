@@ -2,6 +2,7 @@
 //!
 //! The simulator itself checks the deadlines, and that no stream off the failed relay is interrupted.
 
+mod ambiguity;
 mod breaks;
 mod degraded;
 mod evidence;

@@ -29,10 +29,11 @@ pub fn assert_failure_count(
     max_count: usize,
     expected_text: &str,
     check: impl Fn(u64) -> TestResult,
-) {
+) -> BTreeMap<u64, String> {
     let failures = collect_failures(seeds, expected_text, check);
     println!("{} seeds fail: {failures:#?}", failures.len());
     assert!(failures.len() <= max_count, "{} seeds fail, and the limit is {max_count}", failures.len());
+    failures
 }
 
 #[track_caller]
