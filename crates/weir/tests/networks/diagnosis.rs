@@ -98,3 +98,20 @@ fn slow_service_is_named() {
     require_lab!();
     check_verdict("service", Duration::from_millis(40), |_, _| {});
 }
+
+#[test]
+fn failure_of_one_host_is_not_blamed_on_the_working_host_of_its_service() {
+    require_lab!();
+    let deployment = Deployment::start(DeploymentOptions { relay_count: 3, ..Default::default() });
+    add_site_hosts(&deployment, &[("up.plant.example", "10.20.0.1"), ("down.plant.example", "10.20.0.2")]);
+    allow_networks(&deployment, "['10.20.0.0/16']");
+    add_services(&deployment, "[[service]]\nname = 'plant'\nsite = 'site'\nhosts = ['*.plant.example']\nport = 80\n");
+    let _listener = deployment.connector.host.run(|| TcpListener::bind("10.20.0.1:80").unwrap());
+    let client = deployment.start_client("laptop");
+    let run_doctor = |target| client.read_json(&["doctor", target]);
+    wait_until("the host works", || run_doctor("up.plant.example:80")["code"] == "ok");
+    let diagnosis = run_doctor("down.plant.example:80");
+    let names_host = diagnosis["message"].as_str().unwrap().contains("The host down.plant.example:80 of plant");
+    assert!(diagnosis["code"] == "service_down" && names_host, "{diagnosis}");
+    assert_eq!(run_doctor("up.plant.example:80")["code"], "ok");
+}
