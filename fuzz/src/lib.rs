@@ -23,6 +23,7 @@ pub mod record;
 pub mod scim_filter;
 pub mod snapshot;
 pub mod socks;
+pub mod spool_name;
 pub mod staff_list;
 pub mod system_state;
 pub mod tun_packet;
@@ -57,6 +58,7 @@ pub const TARGETS: &[Target] = list_targets!(
     scim_filter,
     snapshot,
     socks,
+    spool_name,
     json_api,
     staff_list,
     system_state,

@@ -1,6 +1,6 @@
 # site-10: a UDP flow's byte counts include its framing
 
-Status: fixed, except across an upgrade
+Status: fixed, except across an upgrade from 0.3.0
 
 Found by a model tester.
 
@@ -8,6 +8,6 @@ Found by a model tester.
 
 **Cause.** It took the stream's offsets, which count two bytes for each datagram.
 
-**Fix.** The driver counts the framing, and the record subtracts it. After a connector's upgrade, the counts still include the framing from before it: the handover's format has no room for them, and version 0.3.0 refuses a longer one.
+**Fix.** The driver counts the framing, and the record subtracts it. The handover's supplement carries those counts to a successor. A process of 0.3.0 has not counted its datagrams, so its framing stays in the row.
 
-**Test.** `access_record_counts_the_datagrams_of_a_flow_without_their_framing` of the `networks` tests.
+**Test.** `access_record_counts_the_datagrams_of_a_flow_without_their_framing` and `access_record_omits_the_framing_from_before_upgrades` in `networks::tun::flows`.

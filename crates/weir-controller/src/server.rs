@@ -389,14 +389,17 @@ impl Caller<'_> {
         self.controller.save_report(&signed.credential, &bytes, &self.shared.report_writes).await
     }
 
-    async fn handle_access(&self, request: Request) -> Result<(), Error> {
+    async fn handle_access(&self, request: Request) -> Result<weir_directory::Trailing<u64>, Error> {
         let signed = self.authenticate_node(&request)?;
         if signed.credential.role != Role::Connector {
             return Err(AdmissionError::WrongRole.into());
         }
-        let coverage = weir_enrollment::api::parse_query(request.uri().query())?;
+        let query: Option<weir_enrollment::api::AccessQuery> =
+            weir_enrollment::api::parse_query(request.uri().query())?;
+        let (coverage, reads_gaps) = (query.map(|it| it.coverage), query.is_some_and(|it| it.reads_gaps.0.is_some()));
         let batch = weir_directory::access::AccessBatch { coverage, ..read_body(request, MAX_REPORT_SIZE).await? };
-        self.controller.save_access_batch(&signed.credential, batch).await
+        let gap_end = self.controller.save_access_batch(&signed.credential, batch).await?;
+        Ok(weir_directory::Trailing(gap_end.filter(|_| reads_gaps)))
     }
 
     async fn handle_admin(&self, request: Request) -> Result<AdminResponse, Error> {

@@ -1,5 +1,7 @@
 //! What a connector records about streams and clients, and sends to the controller.
 
+use std::fmt;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{Credential, Destination, Name, diagnosis::ClientReport};
@@ -87,6 +89,45 @@ pub struct AccessBatch {
 pub enum Coverage {
     SinceEnrollment,
     Since(UnixMilliseconds),
+}
+
+/// The name of a file in a connector's spool, without its extension.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct SpoolFileName {
+    pub process: u64,
+    pub number: u64,
+    /// Version 0.3.0 writes neither this nor `checksum`.
+    pub coverage: Option<Coverage>,
+    /// The CRC-32 of the file.
+    pub checksum: Option<u32>,
+}
+
+const SINCE_ENROLLMENT: &str = "enrollment";
+
+impl SpoolFileName {
+    pub fn parse(text: &str) -> Option<Self> {
+        let mut fields = text.split('-');
+        let [process, number] = [(); 2].map(|()| u64::from_str_radix(fields.next()?, 16).ok());
+        let coverage = match fields.next() {
+            Some(SINCE_ENROLLMENT) => Some(Coverage::SinceEnrollment),
+            time => time.and_then(|time| time.parse().ok()).map(Coverage::Since),
+        };
+        let checksum = fields.next().and_then(|checksum| u32::from_str_radix(checksum, 16).ok());
+        // The spool is delivered in the order of its names, so only the canonical form is valid.
+        Some(Self { process: process?, number: number?, coverage, checksum }).filter(|name| name.to_string() == text)
+    }
+}
+
+impl fmt::Display for SpoolFileName {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:016x}-{:016x}", self.process, self.number)?;
+        let Some(checksum) = self.checksum else { return Ok(()) };
+        match self.coverage {
+            Some(Coverage::Since(time)) => write!(formatter, "-{time}-{checksum:08x}"),
+            Some(Coverage::SinceEnrollment) => write!(formatter, "-{SINCE_ENROLLMENT}-{checksum:08x}"),
+            None => write!(formatter, "--{checksum:08x}"),
+        }
+    }
 }
 
 impl AccessBatch {

@@ -35,6 +35,7 @@ mod signed;
 mod status;
 mod store;
 mod table;
+mod trailing;
 mod update;
 
 pub use account_lease::AccountLease;
@@ -65,6 +66,7 @@ pub use status::{
 };
 pub use store::{DirectoryWriter, StateDirectory, StoreError, write_private_file};
 pub use table::{Key, Table};
+pub use trailing::Trailing;
 pub use update::Update;
 
 /// Seconds since the Unix epoch.

@@ -317,6 +317,14 @@ pub fn has_heartbeats(path: &str) -> bool {
         .contains(&path)
 }
 
+/// The query of [`ACCESS_PATH`].
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct AccessQuery {
+    pub coverage: weir_directory::access::Coverage,
+    /// The reply may have the end of the newest gap, which an earlier connector cannot decode.
+    pub reads_gaps: weir_directory::Trailing<()>,
+}
+
 /// Returns `path` with `value` as its query. A controller that does not know the value ignores it.
 pub fn format_target(path: &str, value: Option<impl Serialize>) -> String {
     value.map_or(path.into(), |value| format!("{path}?{}", BASE64URL_NOPAD.encode(&weir_directory::encode(&value))))

@@ -1,11 +1,11 @@
 //! Sends a relay's or connector's report.
 
-use weir_directory::{Directory, Identity, SessionDevices, access::AccessBatch};
+use weir_directory::{Directory, Identity, SessionDevices, Trailing, access::AccessBatch};
 use weir_transport::Dialer;
 
 use crate::{
     Client, Error,
-    api::{ACCESS_PATH, REPORT_INTERVAL, REPORT_PATH, Refusal, ReportRequest, format_target},
+    api::{ACCESS_PATH, AccessQuery, REPORT_INTERVAL, REPORT_PATH, Refusal, ReportRequest, format_target},
 };
 
 /// Longer than the controller works on a batch, so that the next replica does not wait for its locks.
@@ -29,13 +29,15 @@ pub async fn send_report(
     client.send_request(REPORT_PATH, request, REPORT_INTERVAL).await
 }
 
+/// Returns the sequence number that follows the newest entry of the batch's process that the controller lacks.
 pub async fn send_access_batch(
     dialer: &Dialer,
     identity: &Identity,
     directory: Option<&Directory>,
     batch: &AccessBatch,
-) -> Result<(), Error> {
-    Client::for_node(dialer, identity, directory)
-        .send_request(&format_target(ACCESS_PATH, batch.coverage), batch, ACCESS_TIMEOUT)
-        .await
+) -> Result<Option<u64>, Error> {
+    let query = batch.coverage.map(|coverage| AccessQuery { coverage, reads_gaps: Trailing(Some(())) });
+    let client = Client::for_node(dialer, identity, directory);
+    let Trailing(gap_end) = client.send_request(&format_target(ACCESS_PATH, query), batch, ACCESS_TIMEOUT).await?;
+    Ok(gap_end)
 }

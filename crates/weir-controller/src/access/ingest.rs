@@ -39,8 +39,13 @@ const UPSERT_REPORTS: [&str; 2] = [
 ];
 
 impl Controller {
-    /// `credential` has a valid signature and is not revoked, and the caller holds its key.
-    pub(crate) async fn save_access_batch(&self, credential: &Credential, mut batch: AccessBatch) -> Result<(), Error> {
+    /// `credential` has a valid signature and is not revoked, and the caller holds its key. Returns the `end_sequence` of
+    /// the newest gap in the entries of the batch's process.
+    pub(crate) async fn save_access_batch(
+        &self,
+        credential: &Credential,
+        mut batch: AccessBatch,
+    ) -> Result<Option<u64>, Error> {
         let snapshot = self.get_snapshot();
         let entry = snapshot.contents().connectors.get(credential.name.as_str());
         let Some(entry) = entry.filter(|it| credential.role == Role::Connector && it.keys == Some(credential.keys))
@@ -83,7 +88,7 @@ async fn save_batch(
     connector: &Name,
     site: &Name,
     batch: &AccessBatch,
-) -> Result<(), Error> {
+) -> Result<Option<u64>, Error> {
     // One statement must not change a row twice, and a fixed order keeps replicas from deadlocking.
     let (mut streams, mut reports) = (BTreeMap::new(), BTreeMap::new());
     for entry in &batch.entries {
@@ -112,7 +117,12 @@ async fn save_batch(
         }
         query.execute(&mut *transaction).await?;
     }
-    Ok(transaction.commit().await?)
+    let statement = "SELECT end_sequence FROM access_gaps WHERE connector = $1 AND process = $2 \
+                     ORDER BY first_sequence DESC LIMIT 1";
+    let query = sqlx::query(statement).bind(connector.as_str()).bind(batch.process as i64);
+    let newest_gap = query.fetch_optional(&mut *transaction).await?;
+    transaction.commit().await?;
+    newest_gap.map(|row| get_unsigned(&row, "end_sequence")).transpose()
 }
 
 /// Returns full chunks and then single rows, so that a connection prepares only two statements for a table.

@@ -64,7 +64,7 @@ impl Process {
     }
 
     async fn send_batch(&self, batch: &AccessBatch) -> Result<(), Error> {
-        send_access_batch(&create_dialer(), &self.node.identity, None, batch).await
+        send_access_batch(&create_dialer(), &self.node.identity, None, batch).await.map(drop)
     }
 }
 
@@ -400,4 +400,25 @@ async fn only_a_connector_adds_to_the_record() {
         let refusal = get_refusal(process.send_batch(&AccessBatch::default()).await);
         assert_eq!(refusal, Refusal::Admission(AdmissionError::WrongRole));
     }
+}
+
+#[tokio::test]
+async fn reply_names_the_newest_gap_and_a_repeated_opening_shows_in_a_later_period() {
+    let network = Network::start().await;
+    let process = Process::start(&network).await;
+    let send_entry = async |first_sequence, entry| {
+        let coverage = Some(Coverage::Since(process.started_at_ms));
+        let batch = AccessBatch { coverage, ..process.create_batch(first_sequence, vec![entry]) };
+        send_access_batch(&create_dialer(), &process.node.identity, None, &batch).await.unwrap()
+    };
+    assert_eq!(send_entry(0, process.create_stream(1, "ada", "ssh", true)).await, None);
+    // Entry 1 is the opening of a stream that is still open.
+    assert_eq!(send_entry(2, process.create_stream(3, "ada", "ssh", true)).await, Some(2));
+    let mut opening = process.create_stream(2, "bo", "ssh", false);
+    let AccessEvent::Stream(access) = &mut opening.event else { unreachable!() };
+    (access.age_ms, opening.recorded_at) = (3_598_000, opening.recorded_at + 3_598_000);
+    assert_eq!(send_entry(3, opening).await, Some(2));
+    let rows = network.query_admin("access --since 1m").await;
+    assert_eq!((&rows[0]["user"], &rows[0]["started_at_ms"]), (&json!("bo"), &json!(process.started_at_ms + 2000)));
+    assert_eq!(send_entry(9, process.create_stream(4, "ada", "ssh", true)).await, Some(9));
 }

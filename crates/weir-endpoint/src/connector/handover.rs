@@ -7,7 +7,7 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-use weir_directory::PublicKeys;
+use weir_directory::{PublicKeys, Trailing};
 use weir_proto::{
     connector::ConnectorShared,
     endpoint::snapshot::{SessionSnapshot, Snapshot, SnapshotError},
@@ -107,18 +107,21 @@ impl StoppedConnector<'_, '_> {
         Ok(counts)
     }
 
-    /// Returns what the snapshots lack: the ended sessions, and which streams lead to a target.
+    /// Returns what the snapshots lack: the ended sessions, which streams lead to a target, and the flows' framing.
     pub fn export_supplement(&mut self) -> Vec<u8> {
         let node = self.workers[0].node();
-        weir_directory::encode(&(node.shared().encode_ended_sessions(), node.collect_target_flags()))
+        let framing_sizes = Trailing(Some(node.collect_framing_sizes()).filter(|table| !table.is_empty()));
+        weir_directory::encode(&(node.shared().encode_ended_sessions(), node.collect_target_flags(), framing_sizes))
     }
 
     /// Call it after the last snapshot. The supplement is optional, so `bytes` may be empty.
     pub fn import_supplement(&mut self, bytes: &[u8]) -> Result<(), HandoverError> {
         let supplement = if bytes.is_empty() { Some(Default::default()) } else { weir_directory::decode(bytes) };
-        let (ended_sessions, target_flags): (Vec<u8>, _) = supplement.ok_or(SnapshotError::Malformed)?;
+        let (ended_sessions, target_flags, Trailing(framing_sizes)): (Vec<u8>, _, _) =
+            supplement.ok_or(SnapshotError::Malformed)?;
         let node = self.workers[0].node();
         node.restore_target_flags(&target_flags);
+        framing_sizes.inspect(|table| node.restore_framing_sizes(table));
         Ok(node.shared().restore_ended_sessions(&ended_sessions)?)
     }
 

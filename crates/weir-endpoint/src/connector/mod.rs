@@ -99,7 +99,8 @@ impl Connector {
             observing_targets.upgrade().iter().for_each(|targets| targets.set_directory(&name, directory));
             publish_directory(&directories, directory);
         });
-        let access_recorder = AccessRecorder::start(shared.clone(), &mut state, state_directory.path(), dialer.clone());
+        let access_recorder =
+            AccessRecorder::start(shared.clone(), &mut state, state_directory.path(), dialer.clone(), clock.clone());
         let create_worker = |index| {
             let node = weir_proto::connector::Connector::new(shared.clone(), index, rand::random());
             let mut context = PumpContext::new(clock.clone(), receive_buffer_budget.clone());

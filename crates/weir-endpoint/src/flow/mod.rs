@@ -117,7 +117,7 @@ impl SocketAdapter for FlowAdapter {
     fn poll_read(&self, context: &mut Context<'_>, buffer: &mut [u8]) -> Poll<io::Result<usize>> {
         let FlowState { queue, timer, is_finished, framing_sizes, .. } = &mut *self.0.lock();
         let size = queue.take_bytes(buffer);
-        framing_sizes.sent.store(queue.taken_count * HEADER_SIZE as u64, Relaxed);
+        framing_sizes.sent.fetch_add(std::mem::take(&mut queue.taken_count) * HEADER_SIZE as u64, Relaxed);
         if size > 0 || (queue.is_empty() && *is_finished) {
             return Poll::Ready(Ok(size));
         }

@@ -41,7 +41,7 @@ pub(super) struct SendQueue {
     /// Datagrams wait without ageing until the service has accepted, since a first query would otherwise always be lost.
     is_open: bool,
     pub drop_count: u64,
-    /// The frames that the stream has begun to take.
+    /// The frames that the stream has begun to take since the caller last reset it.
     pub taken_count: u64,
 }
 

@@ -1,8 +1,11 @@
 //! Tells the driver who has reached what, for the network's access record.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicU64, Ordering::Relaxed},
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
 };
 
 use weir_directory::{
@@ -10,9 +13,10 @@ use weir_directory::{
     access::{AccessEvent, StreamAccess, StreamEnd},
 };
 
-use super::{ConnectorSession, ConnectorShared};
+use super::{Connector, ConnectorSession, ConnectorShared};
 use crate::{
-    endpoint::{ReportKind, StreamId, StreamKey, StreamReport},
+    Instant,
+    endpoint::{Phase, ReportKind, StreamId, StreamKey, StreamReport},
     wire::Reason,
 };
 
@@ -35,11 +39,64 @@ impl ConnectorShared {
     pub fn set_access_observer(&self, observer: impl Fn(&Credential, AccessEvent) + Send + Sync + 'static) {
         let _ = self.access_observer.set(Box::new(observer));
     }
+
+    /// Records the openings of the open streams again, in the sessions whose numbers follow `cursor`, which starts at 0.
+    /// It stops after the session that reaches `max_count` entries, and then returns the next cursor.
+    pub fn repeat_openings(&self, now: Instant, mut cursor: u64, max_count: usize) -> Option<u64> {
+        let mut entry_count = 0;
+        while entry_count < max_count {
+            let (handles, next_cursor) = self.list_session_batch(cursor, u64::MAX, 1);
+            cursor = next_cursor?;
+            // The lock keeps each entry before that of its stream's end.
+            let session = handles[0].0.lock();
+            for key in session.engine.sessions.get(session.key).into_iter().flat_map(|it| it.streams.values()) {
+                if session.engine.streams.get(*key).is_some_and(|stream| stream.phase == Phase::Open) {
+                    session.record_opening(now, *key);
+                    entry_count += 1;
+                }
+            }
+        }
+        Some(cursor)
+    }
+}
+
+/// The received and the sent size of each UDP flow's framing, by session token and stream index.
+type FramingTable = BTreeMap<(u64, u64), [u64; 2]>;
+
+impl Connector {
+    pub fn collect_framing_sizes(&mut self) -> FramingTable {
+        let mut table = FramingTable::new();
+        self.visit_framing_sizes(|id, sizes| _ = table.insert(id, sizes.map(|size| size.load(Relaxed))));
+        table
+    }
+
+    /// Adds a predecessor's sizes, since the streams' offsets include them.
+    pub fn restore_framing_sizes(&mut self, table: &FramingTable) {
+        self.visit_framing_sizes(|id, sizes| {
+            for (size, &earlier_size) in sizes.into_iter().zip(table.get(&id).into_iter().flatten()) {
+                size.fetch_add(earlier_size, Relaxed);
+            }
+        });
+    }
+
+    fn visit_framing_sizes(&mut self, mut visit: impl FnMut((u64, u64), [&AtomicU64; 2])) {
+        self.use_all_sessions(|session| {
+            for (key, sizes) in &session.framing_sizes {
+                if let Some(stream) = session.engine.streams.get(*key) {
+                    visit((session.token, stream.id.index), [&sizes.received, &sizes.sent]);
+                }
+            }
+        });
+    }
 }
 
 impl ConnectorSession {
     pub fn set_framing_sizes(&mut self, key: StreamKey, sizes: Arc<FramingSizes>) {
         self.framing_sizes.insert(key, sizes);
+    }
+
+    pub(super) fn record_opening(&self, now: Instant, key: StreamKey) {
+        self.engine.describe_stream(now, key).inspect(|report| self.record_access(report, &FramingSizes::default()));
     }
 
     /// Records that a stream has opened or ended.

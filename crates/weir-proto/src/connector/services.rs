@@ -249,7 +249,7 @@ impl ConnectorSession {
         {
             self.shared.services.lock().return_ticket(&stream.service, ticket);
             self.engine.mark_stream_open(now, key);
-            self.engine.describe_stream(now, key).inspect(|report| self.record_access(report, &Default::default()));
+            self.record_opening(now, key);
         }
     }
 

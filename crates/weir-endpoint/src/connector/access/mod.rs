@@ -1,7 +1,8 @@
 //! Passes a connector's access entries to the controller: from memory to the spool, and from the spool in order.
 //!
 //! A stream only appends to a bounded queue, so neither the disk nor the controller can delay it. An entry that finds
-//! no room keeps its sequence number, from which the controller knows the gap.
+//! no room keeps its sequence number, from which the controller knows the gap. A gap can hold the opening of a stream
+//! that outlasts it, so the openings of all open streams are repeated after each gap, and after an upgrade.
 
 mod clean_stop;
 mod request_size;
@@ -20,7 +21,7 @@ use weir_directory::{
     access::{AccessBatch, AccessEntry, AccessEvent, Coverage, UnixMilliseconds},
 };
 use weir_proto::connector::ConnectorShared;
-use weir_runtime::NodeState;
+use weir_runtime::{Clock, NodeState};
 use weir_transport::Dialer;
 
 use self::{request_size::RequestSizer, spool::Spool};
@@ -33,6 +34,8 @@ const MAX_QUEUE_LENGTH: usize = 100_000;
 /// A crash loses the entries of about this long.
 const FLUSH_INTERVAL: Duration = Duration::from_millis(250);
 const UPLOAD_INTERVAL: Duration = Duration::from_secs(1);
+/// The openings that each flush repeats. It is far below `MAX_QUEUE_LENGTH`, so that they cause no gap of their own.
+const REPEAT_LENGTH: usize = 4096;
 const STOP_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
@@ -54,6 +57,10 @@ struct Uploads {
     sizer: RequestSizer,
     /// A controller has stored a batch of this process.
     is_announced: bool,
+    /// The highest end of a gap in this process's entries that a controller has reported.
+    gap_end: Option<u64>,
+    /// The `gap_end` after which the openings were last repeated.
+    repeated_gap_end: Option<u64>,
 }
 
 pub(super) struct AccessRecorder {
@@ -65,6 +72,9 @@ pub(super) struct AccessRecorder {
     is_successor: bool,
     /// From [`Spool::get_announcement`], once the process serves.
     announcement: OnceLock<AccessBatch>,
+    /// From [`ConnectorShared::repeat_openings`], while it has sessions left.
+    repeat_cursor: Mutex<Option<u64>>,
+    clock: Clock,
     dialer: Dialer,
     identity: watch::Receiver<Arc<Identity>>,
     directory: watch::Receiver<Option<Arc<Directory>>>,
@@ -72,7 +82,13 @@ pub(super) struct AccessRecorder {
 
 impl AccessRecorder {
     /// Its tasks end with `state`.
-    pub fn start(shared: Arc<ConnectorShared>, state: &mut NodeState, state_path: &Path, dialer: Dialer) -> Arc<Self> {
+    pub fn start(
+        shared: Arc<ConnectorShared>,
+        state: &mut NodeState,
+        state_path: &Path,
+        dialer: Dialer,
+        clock: Clock,
+    ) -> Arc<Self> {
         let queue = Arc::<Mutex<Queue>>::default();
         let observed_queue = queue.clone();
         shared.set_access_observer(move |credential, event| push_event(&observed_queue, credential, event));
@@ -87,6 +103,9 @@ impl AccessRecorder {
             state_path,
             is_successor,
             announcement,
+            // No controller tells a successor of its predecessor's gaps.
+            repeat_cursor: Mutex::new(is_successor.then_some(0)),
+            clock,
             dialer,
             identity,
             directory,
@@ -135,6 +154,10 @@ impl AccessRecorder {
             let _ = spawn_blocking(move || spool.remove_delivered(&read_paths, end)).await;
             paths = rest;
         }
+        // Only now has the spool room for them.
+        if std::mem::replace(&mut uploads.repeated_gap_end, uploads.gap_end) != uploads.gap_end {
+            *self.repeat_cursor.lock() = Some(0);
+        }
         // The controller must know even of a process that can write no file.
         match self.announcement.get().filter(|_| !uploads.is_announced) {
             Some(announcement) => self.send_batch(uploads, announcement).await,
@@ -148,8 +171,10 @@ impl AccessRecorder {
             let (request, started_at) = (uploads.sizer.create_request(batch), Instant::now());
             let result =
                 weir_enrollment::send_access_batch(&self.dialer, &identity, directory.as_deref(), &request).await;
-            result.inspect_err(|_| uploads.sizer.record_failure())?;
-            uploads.is_announced |= self.announcement.get().is_some_and(|it| it.process == batch.process);
+            let gap_end = result.inspect_err(|_| uploads.sizer.record_failure())?;
+            if self.announcement.get().is_some_and(|it| it.process == batch.process) {
+                (uploads.is_announced, uploads.gap_end) = (true, uploads.gap_end.max(gap_end));
+            }
             if uploads.sizer.record_success(batch, &request, started_at.elapsed()) {
                 return Ok(());
             }
@@ -160,6 +185,14 @@ impl AccessRecorder {
         let now = get_unix_milliseconds();
         let coverage = clean_stop::take_coverage(&self.state_path, now);
         if self.is_successor { Coverage::Since(now) } else { coverage }
+    }
+
+    fn repeat_openings(&self) {
+        let Some(cursor) = self.repeat_cursor.lock().take() else { return };
+        if let Some(next_cursor) = self.shared.repeat_openings(self.clock.now(), cursor, REPEAT_LENGTH) {
+            // A newer gap may have restarted the pass meanwhile.
+            self.repeat_cursor.lock().get_or_insert(next_cursor);
+        }
     }
 
     async fn flush_queue(self: &Arc<Self>, ending: Option<Ending>) {
@@ -174,6 +207,7 @@ impl AccessRecorder {
                     push_event(&recorder.queue, &client.signed_credential.credential, AccessEvent::Client(report));
                 }
             }
+            recorder.repeat_openings();
             let announcement = recorder.spool.get_announcement(|| recorder.find_coverage());
             let mut now = 0;
             recorder.spool.append_entries(ending.is_some(), || {

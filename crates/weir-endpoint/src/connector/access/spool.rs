@@ -14,12 +14,11 @@ use std::{
 use parking_lot::Mutex;
 use weir_directory::{
     Name,
-    access::{AccessBatch, AccessEntry, Coverage, UnixMilliseconds},
+    access::{AccessBatch, AccessEntry, Coverage, SpoolFileName, UnixMilliseconds},
     write_private_file,
 };
 
 const EXTENSION: &str = "batch";
-const SINCE_ENROLLMENT: &str = "enrollment";
 /// A file with fewer entries is replaced by one that has the next entries too.
 const MIN_FILE_LENGTH: usize = 256;
 /// The most entries in a file, and the number from which a request gets no further file.
@@ -145,13 +144,13 @@ impl Spool {
         let complete_until = writer.excess.map_or(complete_until, |(_, dropped_at)| dropped_at.min(complete_until));
         (writer.batch.complete_until, writer.file_count) = (complete_until, writer.file_count + 1);
         let bytes = weir_directory::encode(&writer.batch);
-        let coverage = match writer.batch.coverage {
-            Some(Coverage::Since(time)) => time.to_string(),
-            Some(Coverage::SinceEnrollment) => SINCE_ENROLLMENT.into(),
-            None => String::new(),
+        let name = SpoolFileName {
+            process: writer.batch.process,
+            number: writer.file_count,
+            coverage: writer.batch.coverage,
+            checksum: Some(crc32fast::hash(&bytes)),
         };
-        let (process, number, checksum) = (writer.batch.process, writer.file_count, crc32fast::hash(&bytes));
-        let path = self.directory.join(format!("{process:016x}-{number:016x}-{coverage}-{checksum:08x}.{EXTENSION}"));
+        let path = self.directory.join(format!("{name}.{EXTENSION}"));
         write_private_file(&path, &bytes).map_err(io::Error::other)?;
         writer.size += bytes.len() as u64;
         if let Some(previous) = writer.path.replace(path) {
@@ -213,13 +212,9 @@ impl Spool {
 /// A damaged file is renamed, so that it does not hold up the later ones. The controller sees its gap.
 fn read_file(path: &Path) -> io::Result<AccessBatch> {
     let decode_file = |bytes: Vec<u8>| {
-        let coverage = match path.file_stem()?.to_str()?.split('-').collect::<Vec<_>>()[..] {
-            [_, _] => None,
-            [.., checksum] if u32::from_str_radix(checksum, 16) != Ok(crc32fast::hash(&bytes)) => return None,
-            [_, _, SINCE_ENROLLMENT, _] => Some(Coverage::SinceEnrollment),
-            [_, _, time, _] => time.parse().ok().map(Coverage::Since),
-            _ => return None,
-        };
+        let name = SpoolFileName::parse(path.file_stem()?.to_str()?);
+        let SpoolFileName { coverage, .. } =
+            name.filter(|it| it.checksum.is_none_or(|it| it == crc32fast::hash(&bytes)))?;
         Some(AccessBatch { coverage, ..weir_directory::decode(&bytes)? })
     };
     let result = fs::read(path).and_then(|bytes| decode_file(bytes).ok_or(io::ErrorKind::InvalidData.into()));

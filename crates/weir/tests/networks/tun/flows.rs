@@ -117,6 +117,16 @@ fn every_interface_carries_whole_datagrams_from_the_applications_port() {
 #[test]
 fn access_record_counts_the_datagrams_of_a_flow_without_their_framing() {
     require_lab!();
+    check_recorded_flow_sizes(0);
+}
+
+#[test]
+fn access_record_omits_the_framing_from_before_upgrades() {
+    require_lab!();
+    check_recorded_flow_sizes(2);
+}
+
+fn check_recorded_flow_sizes(upgrade_count: usize) {
     let (deployment, client) = start_site();
     let socket = deployment.connector.host.run(|| UdpSocket::bind("10.20.0.2:80").unwrap());
     socket.set_read_timeout(Some(TIMEOUT)).unwrap();
@@ -125,10 +135,13 @@ fn access_record_counts_the_datagrams_of_a_flow_without_their_framing() {
     application.send_datagram(&[0; 10]);
     socket.send_to(&[0; 7], socket.recv_from(&mut buffer).unwrap().1).unwrap();
     application.receive_datagram().unwrap();
+    for _ in 0..upgrade_count {
+        read_output(&mut deployment.connector.create_command(&["connector", "upgrade"]));
+    }
     drop(application);
     let row = wait_for_value("the flow's end is recorded", || {
         let rows: Vec<serde_json::Value> = serde_json::from_str(&deployment.run_admin(&["access", "--json"])).unwrap();
-        rows.into_iter().find(|row| row["destination"] == "10.20.0.2:80/udp" && row["outcome"] != "open")
+        rows.into_iter().find(|row| row["destination"] == "10.20.0.2:80/udp" && row["ended_at_ms"].is_u64())
     });
     assert_eq!([&row["uploaded_bytes"], &row["downloaded_bytes"]], [10, 7]);
 }
