@@ -12,4 +12,4 @@ Found by a model tester.
 
 **Cost.** The tester's stream resumed after 10.3 s. The library tries UDP first, which still leads to the site. A KDC that is found by SRV records in a service's domain is still unreachable, because that query does not show who sent it.
 
-**Test.** `client_without_a_link_gets_its_proxy_ticket_from_a_kdc_that_is_a_service` in `networks::tun::bypass`.
+**Test.** `client_without_a_link_gets_its_proxy_ticket_from_a_kdc_that_is_a_service` in `networks::tun::bypass`. `known_issues::client_without_a_link_finds_its_kdc_by_srv_records` is expected to fail.

@@ -12,4 +12,6 @@ Found by a model tester.
 
 **Cost.** Still open: a copy of the file has no working server once the helper has ended, or in another network namespace. Leaving the computer's servers among the first three would bring back laptop-7's wrong answers.
 
+No text of the file serves both. In another namespace, the C library finds the helper's addresses refused and must go on to the computer's server. In the helper's own namespace after a crash, it finds the same and must not, or a service's name reaches the access network. A fix must leave the file alone and intercept port 53, which [tun-dns.md](../tun-dns.md) rejects. It was not built.
+
 **Test.** `idle_helper_serves_a_copy_of_the_file_and_removes_its_lines_from_a_restored_one` in `networks::tun::resolvers`.

@@ -18,4 +18,4 @@ Found by a model tester.
 
 **Cost.** One read for each batch, and one entry for each open stream after a gap or an upgrade. The reply has a new last field, for connectors that ask for it. The stream stays missing if its connector crashes between the loss and its next delivery, or if either side runs 0.3.0.
 
-**Test.** `streams_whose_openings_are_lost_show_in_a_later_period` and `successor_records_a_stream_whose_opening_its_predecessor_has_lost` in `control_plane::access`.
+**Test.** `streams_whose_openings_are_lost_show_in_a_later_period` and `successor_records_a_stream_whose_opening_its_predecessor_has_lost` in `control_plane::access`. `access::known_issues::stream_whose_opening_is_lost_before_a_crash_shows_until_the_crash` of weir-controller is expected to fail.

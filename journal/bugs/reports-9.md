@@ -12,4 +12,4 @@ Found by a model tester.
 
 **Cost.** A second host to which the provider redirects stays captured, and so does an address within a service's subnet.
 
-**Test.** `provider_below_a_wildcard_is_captured_except_during_a_login` in `networks::tun::bypass`.
+**Test.** `provider_below_a_wildcard_is_captured_except_during_a_login` in `networks::tun::bypass`. `known_issues::provider_within_a_subnet_is_not_captured_during_a_login` is expected to fail.

@@ -100,24 +100,40 @@ fn provider_below_a_wildcard_is_captured_except_during_a_login() {
 #[test]
 fn client_without_a_link_gets_its_proxy_ticket_from_a_kdc_that_is_a_service() {
     require_lab!();
+    check_proxy_ticket(false);
+}
+
+/// With `uses_srv_records`, only the domain's DNS names the KDC, and the service has the whole domain.
+fn check_proxy_ticket(uses_srv_records: bool) {
     let (deployment, mut client) = start_site();
     let office = deployment.lab.add_host("office").unwrap();
     let IpAddr::V4(office_address) = office.get_address() else { panic!("the office has no IPv4 address") };
     mount_unpacked_programs(&office, deployment.directory());
     let script = "samba-tool spn add -s /run/smb.conf HTTP/proxy.corp.example 'dc$'";
     let _samba = start_domain_controller(&office, &office_address.to_string(), script);
+    let host = if uses_srv_records { "*.corp.example" } else { "dc.corp.example" };
     add_services(
         &deployment,
-        "[[service]]\nname = 'kdc'\nsite = 'site'\nhosts = ['dc.corp.example']\nports = [88, '88/udp']\n",
+        &format!("[[service]]\nname = 'kdc'\nsite = 'site'\nhosts = ['{host}']\nports = [88, '88/udp']\n"),
     );
     client.read_json(&["status"]);
     mount_unpacked_programs(&client.host, client.directory());
     client.host.set_firewall(weir_lab::Firewall::Open).unwrap();
-    crate::targets::serve_dns(&client, "127.0.0.1", move |_, is_ipv4| {
-        Some((0, office_address.octets().repeat(is_ipv4.into())))
-    });
-    let krb5_conf = "[libdefaults]\ndefault_realm = CORP.EXAMPLE\ndns_canonicalize_hostname = false\n\
-                     [realms]\nCORP.EXAMPLE = {\nkdc = dc.corp.example\n}\n";
+    let mut krb5_conf =
+        String::from("[libdefaults]\ndefault_realm = CORP.EXAMPLE\ndns_canonicalize_hostname = false\n");
+    if uses_srv_records {
+        client
+            .host
+            .set_hosts_entries(
+                &["dc.corp.example", "dc.corp.example.", "proxy.corp.example"].map(|it| (it, office.get_address())),
+            )
+            .unwrap();
+        client.host.run(|| fs::write("/etc/resolv.conf", format!("nameserver {office_address}\n")).unwrap());
+    } else {
+        let address = office_address.octets();
+        crate::targets::serve_dns(&client, "127.0.0.1", move |_, is_ipv4| Some((0, address.repeat(is_ipv4.into()))));
+        krb5_conf += "[realms]\nCORP.EXAMPLE = {\nkdc = dc.corp.example\n}\n";
+    }
     fs::write(client.directory().join("krb5.conf"), krb5_conf).unwrap();
     let variables =
         [("HTTPS_PROXY", "proxy.corp.example:3128"), ("KRB5_CONFIG", "krb5.conf"), ("KRB5CCNAME", "FILE:tickets")];
@@ -127,7 +143,7 @@ fn client_without_a_link_gets_its_proxy_ticket_from_a_kdc_that_is_a_service() {
     );
     client.start();
     let _helper = Process::spawn(&mut client.create_command(&["tun", "serve", "--user", "root"]));
-    wait_until("the KDC's name is captured", || is_synthetic(resolve_name(&client, "dc.corp.example")));
+    wait_until("the device captures names", || is_synthetic(resolve_name(&client, "app.corp.example")));
 
     deployment.relays.iter().for_each(|relay| relay.kill());
     let (proxy, requests) = (listen_on_all_addresses(&office, 3128), Arc::new(Mutex::new(String::new())));
@@ -146,4 +162,29 @@ fn client_without_a_link_gets_its_proxy_ticket_from_a_kdc_that_is_a_service() {
     });
     assert!(is_synthetic(resolve_name(&client, "dc.corp.example")));
     assert!(connect_to_host(&client, "dc.corp.example", 88).is_err(), "another program has bypassed the device");
+}
+
+mod known_issues {
+    use super::*;
+
+    /// The device sends the query to the site, which the client cannot reach yet. See `journal/bugs/laptop-17.md`.
+    #[test]
+    #[should_panic(expected = "the proxy gets a ticket")]
+    fn client_without_a_link_finds_its_kdc_by_srv_records() {
+        assert!(!weir_lab::should_skip_test(), "skipped, as if it had timed out before the proxy gets a ticket");
+        check_proxy_ticket(true);
+    }
+
+    /// See `journal/bugs/reports-9.md`.
+    #[test]
+    #[should_panic(expected = "the provider's address is captured")]
+    fn provider_within_a_subnet_is_not_captured_during_a_login() {
+        assert!(!weir_lab::should_skip_test(), "skipped, as if the provider's address is captured");
+        let (_deployment, client) = start_site();
+        crate::targets::serve_dns(&client, "127.0.0.1", |_, is_ipv4| Some((0, [10, 20, 0, 9].repeat(is_ipv4.into()))));
+        let _helper = start_helper(&client);
+        let _login = weir_tun::LoginHost::publish(client.get_state_directory().path(), "login.plant.example").unwrap();
+        assert_eq!(resolve_name(&client, "login.plant.example"), Some([10, 20, 0, 9].into()));
+        assert!(!is_captured(&client, "10.20.0.9"), "the provider's address is captured");
+    }
 }
