@@ -1,13 +1,22 @@
 # exclusion-bypass: a listed name or a target reaches an excluded address
 
-Status: open
+Status: fixed
 
 Found by a model reading the code.
 
-**How it shows.** A narrow service lists an address that a technician may not use. Another service that the technician may use has a name in `hosts`, or a `target`, that leads to the same address and port. The stream is admitted.
+**How it showed.** A narrow service lists an address that a technician may not use. Another service that the technician may use has a name in `hosts`, or a `target`, that leads to the same address and port. The stream was admitted.
 
-**Cause.** The connector applies the policy only to the address of a name that matches nothing but a wildcard.
+**Cause.** The connector applied the policy only to the address of a name that matches nothing but a wildcard.
 
-**Why it is open.** The released manual describes this as the way to make a name work within a restricted subnet. Checking every address would cut off those services at a connector's upgrade. A rule that tells that use from an alias needs a way to say so in the topology.
+**Fix.** Every dialed address is checked, at the connect and at each new directory. The rule is that of all overlaps: the most specific entry wins. A listed name or a target is one host, so it wins over a subnet, as the released manual promises. It ties with a single address, and there the denial wins. `ExclusionScope` holds the three cases.
 
-**Test.** `networks::services::alias_below_a_wildcard_does_not_reach_an_excluded_address` asserts today's behavior for a listed name. No test is marked as expected to fail.
+| Option | Verdict |
+|---|---|
+| Check listed names against subnets too | It would cut off the documented way to open one host of a restricted subnet |
+| A key that marks a name as an exception | A new field in a signed record, and the same step for every operator who has such a name |
+| Check only the services of the same site | Sites can be routed to each other, and clients resolve an address without a site. Chosen only for a target of the connector's file, which leaves sites with overlapping addresses a way to reach both hosts |
+| Refuse the topology in `apply` | Only the site can resolve a name, and a stored topology would stay open |
+
+**Cost.** A virtual host that shares the listed address and port of a restricted one is now refused. Its users could always send the other's `Host` header. CHANGELOG.md has the step. Each open and each stream of a sweep costs one more hash lookup.
+
+**Tests.** In `networks::services`, `listed_name_and_target_do_not_reach_an_address_that_a_denied_service_lists` and `exclusion_of_a_single_address_resets_the_streams_of_listed_names_and_targets`.

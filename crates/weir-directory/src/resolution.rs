@@ -3,10 +3,10 @@
 //! Of the entries that match a host and have the port, the most specific one wins: a name before the longest suffix,
 //! and the longest prefix among subnets. The controller refuses two entries with the same pattern and a common port.
 
-use std::{collections::HashMap, fmt};
+use std::{collections::HashMap, fmt, net::SocketAddr};
 
 use crate::{
-    DOMAIN_SUFFIX, Destination, Directory, GroupId, HostEntry, HostPattern, Name, PortRange, RecordType, Service,
+    DOMAIN_SUFFIX, Destination, Directory, GroupId, HostEntry, HostPattern, Name, PortRange, Protocol, RecordType, Service,
     format_port_ranges,
 };
 
@@ -123,6 +123,13 @@ impl Directory {
         let own_ports = named.into_iter().flat_map(Service::list_ports).filter(|it| !listed_ports.contains(it));
         let ports: Vec<_> = own_ports.chain(listed_ports.clone()).collect();
         if ports.is_empty() { Ok(None) } else { Err(PortError { destination: destination.clone(), ports }) }
+    }
+
+    /// Returns the service that has an entry for exactly `address`, with its port. A wider subnet does not count.
+    pub fn find_single_address(&self, address: SocketAddr, protocol: Protocol) -> Option<&Name> {
+        let entries = self.get_host_index().get(&HostPattern::Subnet(address.ip().to_canonical().into()))?;
+        let has_port = |ports: &[PortRange]| ports.iter().any(|range| range.contains(protocol, address.port()));
+        entries.iter().find(|(_, ports)| has_port(ports)).map(|(service, _)| service)
     }
 
     pub fn list_hosts(&self) -> impl Iterator<Item = (&Name, &HostEntry)> {

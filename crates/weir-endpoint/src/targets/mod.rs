@@ -20,7 +20,7 @@ use parking_lot::{Mutex, RwLock};
 use weir_directory::{Destination, Directory, Name, Protocol, RecordType, Service, ServiceHealth, TargetAddress};
 use weir_proto::{
     Instant,
-    connector::{AddressPolicy, ConnectorSession, ConnectorShared, DialedAddress, ServiceLimits},
+    connector::{AddressPolicy, ConnectorSession, ConnectorShared, DialedAddress, ExclusionScope, ServiceLimits},
     endpoint::StreamKey,
     wire::Reason,
 };
@@ -201,11 +201,12 @@ impl Targets {
         self.connector.set_services(limits);
     }
 
-    /// Records that the stream `key` is connected to `address`. The policy covers that unless its service has a target.
+    /// Records that the stream `key` is connected to `address`.
     pub fn watch_address(&self, now: Instant, session: &mut ConnectorSession, key: StreamKey, address: SocketAddr) {
         let Some(report) = session.engine().describe_stream(now, key) else { return };
-        let is_target = self.table.read().services.get(&report.service).is_some_and(|it| it.address.is_some());
-        session.watch_resolved_address(now, key, DialedAddress { address, is_target });
+        let get_flags = |it: &ServiceTarget| (it.address.is_some(), it.dialer.target.address.is_some());
+        let (is_target, has_local_target) = self.table.read().services.get(&report.service).map_or((false, false), get_flags);
+        session.watch_resolved_address(now, key, DialedAddress { address, is_target, has_local_target });
     }
 
     /// Returns the reason if the stream must be refused.
@@ -233,7 +234,8 @@ impl Targets {
         }
         // The table can be newer than the directory that authorized the stream.
         let is_name_unlisted = destination.is_some_and(|it| entry.is_name_unlisted(service, it));
-        let policy = policy.filter(|_| address.is_none() && is_name_unlisted);
+        let scope = ExclusionScope::select(address.is_some(), dialer.target.address.is_some(), is_name_unlisted);
+        let policy = policy.map(|policy| policy.with_scope(scope));
         let (address, dialer) = (entry.select_address(service, address.as_ref(), destination), dialer.clone());
         let is_own_name = destination.is_none_or(|it| it.to_service_name().as_ref() == Some(service));
         let address = address.ok_or(if is_own_name { Reason::ServiceNotConfigured } else { Reason::UnknownService })?;

@@ -1,6 +1,7 @@
-//! Applies the policy to the address that a name below a wildcard resolves to.
+//! Applies the policy to the address that a stream's name or target resolves to.
 //!
 //! The site's DNS can give any host another name, so a wildcard must not reach an address that its user could not ask for.
+//! A listed name or a target is one host. It is more specific than a subnet, and not than an entry for that very address.
 
 use std::{collections::BTreeMap, net::SocketAddr, sync::Arc};
 
@@ -17,8 +18,31 @@ use crate::{
 #[derive(Debug, Clone, Copy)]
 pub struct DialedAddress {
     pub address: SocketAddr,
-    /// An operator has chosen it, so the policy does not cover it.
+    /// An operator has chosen it, so no subnet excludes it.
     pub is_target: bool,
+    /// The connector's own file has a target for the stream's service.
+    pub has_local_target: bool,
+}
+
+/// The entries of denied services that exclude an address.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum ExclusionScope {
+    /// For a name that matches only a wildcard.
+    Subnets,
+    /// For a listed name, and for a target of the topology.
+    SingleAddresses,
+    /// For a target of the connector's file. Another site may use the same address for another host.
+    OwnSiteAddresses,
+}
+
+impl ExclusionScope {
+    pub fn select(is_target: bool, has_local_target: bool, is_name_unlisted: bool) -> Self {
+        match is_target {
+            true if has_local_target => Self::OwnSiteAddresses,
+            false if is_name_unlisted => Self::Subnets,
+            _ => Self::SingleAddresses,
+        }
+    }
 }
 
 /// One client's access to addresses, in one version of the directory.
@@ -26,14 +50,31 @@ pub struct AddressPolicy {
     directory: Arc<Directory>,
     signed_credential: Arc<SignedCredential>,
     protocol: Protocol,
+    /// The stream's.
+    service: Name,
+    scope: ExclusionScope,
 }
 
 impl AddressPolicy {
-    /// Returns `false` if `address` belongs to a service that the client may not use.
+    pub fn with_scope(self, scope: ExclusionScope) -> Self {
+        Self { scope, ..self }
+    }
+
+    /// Returns `false` if an entry in the policy's scope gives `address` to a service that the client may not use.
     pub fn allows_address(&self, address: SocketAddr) -> bool {
-        let destination = Destination::from_address(address.ip(), Some(address.port())).with_protocol(self.protocol);
-        let Ok(Some(service)) = self.directory.find_host(&destination) else { return true };
-        self.allows_service(service)
+        let get_site = |name: &Name| self.directory.contents().services.get(name.as_str()).map(|it| &it.site);
+        let find_listing_service = || self.directory.find_single_address(address, self.protocol);
+        let service = match self.scope {
+            ExclusionScope::Subnets => {
+                let destination = Destination::from_address(address.ip(), Some(address.port()));
+                self.directory.find_host(&destination.with_protocol(self.protocol)).ok().flatten()
+            }
+            ExclusionScope::SingleAddresses => find_listing_service(),
+            ExclusionScope::OwnSiteAddresses => {
+                find_listing_service().filter(|name| get_site(name) == get_site(&self.service))
+            }
+        };
+        service.is_none_or(|service| self.allows_service(service))
     }
 
     /// Whether `service`, or the one to which `destination` now leads, lets the client ask for that very name.
@@ -75,15 +116,17 @@ impl Connector {
 }
 
 impl ConnectorSession {
-    /// Returns `None` if the stream has no destination, and so no name to resolve.
+    /// The policy has the widest scope.
     pub fn create_address_policy(&self, key: StreamKey) -> Option<AddressPolicy> {
-        let protocol = self.engine.streams.get(key)?.destination.as_ref()?.protocol;
+        let stream = self.engine.streams.get(key)?;
+        let protocol = stream.destination.as_ref().map_or(Protocol::Tcp, |it| it.protocol);
         let (directory, signed_credential) = (self.shared.get_directory()?, self.signed_credential.clone());
-        Some(AddressPolicy { directory, signed_credential, protocol })
+        let (service, scope) = (stream.service.clone(), ExclusionScope::Subnets);
+        Some(AddressPolicy { directory, signed_credential, protocol, service, scope })
     }
 
-    /// Resets the stream whenever the policy, now or later, excludes the `address` that its name has resolved to,
-    /// unless the directory lists that name at that time.
+    /// Resets the stream whenever the policy, now or later, excludes the `address` that it has dialed. Whether its name is
+    /// listed, and so the [`ExclusionScope`], follows the directory of that time.
     pub fn watch_resolved_address(&mut self, now: Instant, key: StreamKey, address: DialedAddress) {
         if self.engine.streams.get(key).is_some_and(|stream| stream.is_live()) {
             self.resolved_addresses.insert(key, address);
@@ -95,14 +138,18 @@ impl ConnectorSession {
     }
 
     pub(super) fn enforce_address_policy(&mut self, now: Instant, key: StreamKey) {
-        if let Some(&DialedAddress { address, is_target: false }) = self.resolved_addresses.get(&key)
-            && let Some(policy) = self.create_address_policy(key).filter(|policy| !policy.allows_address(address))
-            && let stream = &self.engine.streams[key]
-            && stream
-                .destination
-                .as_ref()
-                .is_some_and(|it| it.get_address().is_none() && !policy.lists_name(&stream.service, it))
-        {
+        let Some(&DialedAddress { address, is_target, has_local_target }) = self.resolved_addresses.get(&key) else {
+            return;
+        };
+        let Some(policy) = self.create_address_policy(key) else { return };
+        let stream = &self.engine.streams[key];
+        let name = stream.destination.as_ref().filter(|it| it.get_address().is_none());
+        // A stream that has asked for the address itself is subject to `keep_streams`.
+        if !is_target && name.is_none() && stream.destination.is_some() {
+            return;
+        }
+        let is_name_unlisted = !is_target && name.is_some_and(|it| !policy.lists_name(&stream.service, it));
+        if !policy.with_scope(ExclusionScope::select(is_target, has_local_target, is_name_unlisted)).allows_address(address) {
             self.engine.end_stream(now, key, Outcome::Reset(Reason::AddressNotAllowed));
         }
     }

@@ -41,7 +41,7 @@ use weir_directory::{DirectoryError, Name, Update};
 
 pub use self::{
     access::FramingSizes,
-    address_policy::{AddressPolicy, DialedAddress},
+    address_policy::{AddressPolicy, DialedAddress, ExclusionScope},
     admission::WaitingOpenCounts,
     client_reports::ClientReports,
     handover::Predecessor,
