@@ -1,17 +1,26 @@
 # operator-6: a replica with a slow clock expires the directory
 
-Status: partly fixed
+Status: fixed
 
 Found by a model tester.
 
-**How it showed.** One replica started 8 days behind, and every stream was reset.
+**How it showed.** One replica started 8 days behind, and every stream was reset. So it was after a command at that replica.
 
-**Cause.** It signed its own time plus `directory_lifetime`.
+**Cause.** It signed its own time plus `directory_lifetime`. Credentials and tokens had the same date.
 
-**Fix.** A start no longer shortens a directory to a time before its issue. A command at that replica still signs an expired one.
+**Failed attempts.**
 
-**Failed attempt.** Never dating a directory before its predecessor kept one forward step of a clock in every later directory, and made all nodes renew every 5 minutes. A model tester showed it, and it was undone.
+| Attempt | Result |
+|---|---|
+| Never date a directory before its predecessor | One forward step of a clock stayed in every later directory, and all nodes renewed every 5 minutes. A model tester showed it, and it was undone |
+| Only keep a start from shortening the directory | A command still signed an expired one |
 
-**Cost.** After a clock was ahead by more than `directory_lifetime`, the next change corrects the directory, and a restart does not.
+Both fail because a log that is ahead of the replica's clock looks the same whichever of the two is wrong.
 
-**Test.** `maintenance::tests::directory_is_shortened_for_a_lower_lifetime_and_not_for_a_slow_clock`.
+**Fix.** The nodes decide, since a directory expires by their clocks. Each poll has the header `weir-time`. A write is dated by the replica's clock, or by the latest time that both the log and the median of the polling nodes have reached. Hostile nodes therefore cannot move the date past one that a controller has signed. With no reading, as from nodes of 0.3.0, the write has the replica's own date and keeps the previous expiry. `clock.rs` holds the rule, and replaces the special case for a start.
+
+A reading ages by the log's time, because the monotonic clock of a paused virtual machine stops together with its wall clock.
+
+**Cost.** About 25 bytes for each request. With nodes of 0.3.0 only, the expiry that a fast clock has signed stays until one is upgraded, and a slow replica still issues credentials by its own clock. A slow replica that is the only one does not extend the directory, which then ends at its previous expiry.
+
+**Tests.** `clock::tests::directory_is_never_expired_and_recovers_from_a_clock_that_was_ahead` is a seeded model, and `recovery_tests::replica_with_a_slow_clock_signs_no_directory_that_expires_sooner` is back. On real processes, `control_plane::renewal` has `command_at_a_controller_with_a_slow_clock_expires_nothing` and `directory_does_not_keep_the_time_of_a_clock_that_was_ahead`.

@@ -20,6 +20,7 @@ use crate::{
     access_store::AccessStore,
     branch::Branches,
     catch_up::CatchUp,
+    clock::NodeClocks,
     config::ControllerConfig,
     database::Database,
     error::Error,
@@ -59,6 +60,7 @@ pub struct Controller {
     /// The replica's own copy, which restores the database even when no relay is up.
     pub(crate) log_copy: LogCopy,
     pub(crate) poll_contacts: PollContacts,
+    pub(crate) node_clocks: NodeClocks,
     /// The latest step of the maintenance could not use the database.
     pub(crate) has_database_failed: AtomicBool,
     /// Locked while rows are added to the audit table.
@@ -122,6 +124,7 @@ impl Controller {
             branches: Mutex::default(),
             log_copy: LogCopy::new(state_directory.clone()),
             poll_contacts: PollContacts::default(),
+            node_clocks: NodeClocks::default(),
             has_database_failed: AtomicBool::new(false),
             audit_lock: Mutex::default(),
             requested_delay: AtomicU64::new(requested_delay),

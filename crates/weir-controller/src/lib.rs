@@ -11,6 +11,7 @@ mod audit;
 mod audit_seals;
 mod branch;
 mod catch_up;
+mod clock;
 mod config;
 mod contacts;
 mod controller;

@@ -6,7 +6,6 @@ use std::{
     time::{Duration, Instant},
 };
 
-use weir_directory::{Head, UnixSeconds};
 use weir_enrollment::{api::Refusal, get_unix_seconds};
 
 use crate::{
@@ -112,18 +111,13 @@ impl Maintenance {
 
     /// Signing after a tenth of the lifetime leaves the other nine tenths for an outage of every controller.
     fn is_signature_due(&self, snapshot: &Snapshot) -> bool {
-        let (head, lifetime) = (snapshot.directory.head(), self.controller.config.directory_lifetime.as_secs());
-        let remaining = head.expires_at.saturating_sub(get_unix_seconds());
-        remaining < lifetime - lifetime / 10
-            || (!self.has_checked_lifetime && should_shorten(head, get_unix_seconds(), lifetime))
+        let (head, lifetime) = (snapshot.directory.head(), self.controller.config.directory_lifetime);
+        let time = self.controller.compute_write_time(snapshot, get_unix_seconds());
+        head.expires_at.saturating_sub(time.now) < lifetime.as_secs() - lifetime.as_secs() / 10
+            || (!self.has_checked_lifetime && time.compute_expiry(head, lifetime) < head.expires_at)
             || *snapshot.authority.chain() != head.chain
             || snapshot.authority.oldest_key_index > head.oldest_key_index
     }
-}
-
-/// A replica whose clock is behind by more than `lifetime` would replace a valid directory by one that has expired.
-fn should_shorten(head: &Head, now: UnixSeconds, lifetime: u64) -> bool {
-    (head.issued_at + 1..head.expires_at).contains(&(now + lifetime))
 }
 
 /// Runs `task` after each change of a log that has caught up, and at least once a second.
@@ -137,18 +131,5 @@ async fn repeat_after_changes<F: Future<Output = Result<(), Error>>>(controller:
         } else {
             let _ = tokio::time::timeout(RETRY_DELAY, snapshots.changed()).await;
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn directory_is_shortened_for_a_lower_lifetime_and_not_for_a_slow_clock() {
-        let authority = crate::key_file::KeyFile::generate(Vec::new()).authority;
-        let directory = authority.sign_directory(Default::default(), 1, 1000, 1700);
-        let cases = [(1010, 100), (1010, 700), (200, 700)];
-        assert_eq!(cases.map(|(now, lifetime)| should_shorten(directory.head(), now, lifetime)), [true, false, false]);
     }
 }

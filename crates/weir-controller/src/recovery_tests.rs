@@ -374,3 +374,19 @@ async fn intact_block_that_the_controller_cannot_use_is_kept() {
     let reply = model.send_poll(0).await.1;
     assert!(matches!(reply, Err(Error::UnusableCopy { .. })), "{reply:?}");
 }
+
+#[tokio::test]
+async fn replica_with_a_slow_clock_signs_no_directory_that_expires_sooner() {
+    let model = Model::start(1).await;
+    let expires_at = model.controller.get_snapshot().directory.head().expires_at;
+    let sign_directory = |transaction: &mut Transaction<'_>| {
+        transaction.write_time = model.controller.compute_write_time(transaction.base, transaction.now - 30 * 86_400);
+        transaction.now = transaction.write_time.now;
+        transaction.require_signature();
+        Ok(())
+    };
+    for _ in 0..2 {
+        let ((), snapshot) = model.controller.write(LOCAL_ACTOR, WriteMode::Command, sign_directory).await.unwrap();
+        assert_eq!(snapshot.directory.head().expires_at, expires_at);
+    }
+}

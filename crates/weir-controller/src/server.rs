@@ -23,7 +23,7 @@ use weir_enrollment::{
     api::{
         ACCESS_PATH, DEVICE_AUTHORIZATION_PATH, ENDORSE_PATH, ENROLL_PATH, EnrollRequest, FETCH_PATH, FetchReply,
         Grant, LOGIN_PATH, LOGIN_SETTINGS_PATH, LoginReply, LoginRequest, MAX_POLL_WAIT, POLL_PATH, PollReply,
-        PollRequest, RENEW_PATH, REPORT_INTERVAL, REPORT_PATH, Refusal, RenewRequest, USER_AGENT_PREFIX,
+        PollRequest, RENEW_PATH, REPORT_INTERVAL, REPORT_PATH, Refusal, RenewRequest, TIME_HEADER, USER_AGENT_PREFIX,
         decode_authorization, has_heartbeats,
     },
     get_unix_seconds,
@@ -372,6 +372,9 @@ impl Caller<'_> {
         let signed = self.authenticate_node(&request)?;
         if signed.credential.role == Role::Client {
             return Err(AdmissionError::WrongRole.into());
+        }
+        if let Some(time) = request.headers().get(TIME_HEADER).and_then(|value| value.to_str().ok()?.parse().ok()) {
+            self.controller.record_node_time(&signed.credential.name, time);
         }
         let uri = request.uri().clone();
         let request: PollRequest = read_body(request, MAX_AUTHENTICATED_REQUEST_SIZE).await?;

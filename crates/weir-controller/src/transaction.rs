@@ -13,6 +13,7 @@ use weir_enrollment::get_unix_seconds;
 
 use crate::{
     account::{Account, Accounts, Subject},
+    clock::WriteTime,
     config::ControllerConfig,
     controller::{Controller, MAX_REQUESTED_DELAY, WriteGuard},
     entry::{AccountRecord, AuditEntry, LogEntry, Marks},
@@ -28,6 +29,7 @@ pub(crate) struct Transaction<'a> {
     pub key_file: &'a KeyFile,
     pub base: &'a Snapshot,
     pub now: UnixSeconds,
+    pub write_time: WriteTime,
     /// Of the next audit entries.
     pub actor: String,
     pub authority: Authority,
@@ -127,11 +129,12 @@ impl Controller {
 impl<'a> Transaction<'a> {
     fn new(controller: &'a Controller, base: &'a Snapshot, actor: &str) -> Self {
         let version = create_serial_number(base.version().max(base.directory.version()));
+        let write_time = controller.compute_write_time(base, get_unix_seconds());
         Self {
             config: &controller.config,
             key_file: &controller.key_file,
             base,
-            now: get_unix_seconds(),
+            now: write_time.now,
             actor: actor.into(),
             authority: base.authority.clone(),
             contents: base.contents().clone(),
@@ -139,6 +142,7 @@ impl<'a> Transaction<'a> {
             marks: base.marks.clone(),
             entry: LogEntry { version, ..LogEntry::default() },
             new_subjects: BTreeMap::new(),
+            write_time,
             is_signature_required: false,
             is_discarded: false,
         }
@@ -212,7 +216,8 @@ impl<'a> Transaction<'a> {
             || self.authority.oldest_key_index != head.oldest_key_index
             || self.authority.controllers != head.controllers;
         if is_first || has_new_head || self.contents != *base.contents() {
-            let (version, expires_at) = (self.entry.version, self.now + self.config.directory_lifetime.as_secs());
+            let (version, expires_at) =
+                (self.entry.version, self.write_time.compute_expiry(head, self.config.directory_lifetime));
             let signed =
                 self.authority.sign_changes(Some(&base.directory), &self.contents, version, self.now, expires_at);
             let update =

@@ -6,8 +6,8 @@
 use std::{collections::HashMap, fmt, net::SocketAddr};
 
 use crate::{
-    DOMAIN_SUFFIX, Destination, Directory, GroupId, HostEntry, HostPattern, Name, PortRange, Protocol, RecordType, Service,
-    format_port_ranges,
+    DOMAIN_SUFFIX, Destination, Directory, GroupId, HostEntry, HostPattern, Name, PortRange, Protocol, RecordType,
+    Service, format_port_ranges,
 };
 
 /// SSH, Telnet, SMB, RTSP, RDP and VNC. Their connections are users' sessions, and no pool reuses them for later requests.

@@ -53,6 +53,8 @@ pub const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Precedes the release in the `User-Agent` header.
 pub const USER_AGENT_PREFIX: &str = "weir/";
+/// Has the caller's clock in Unix seconds. A controller reads it in polls, and version 0.3.0 ignores it.
+pub const TIME_HEADER: &str = "weir-time";
 
 const AUTHORIZATION_SCHEME: &str = "Weir ";
 

@@ -23,7 +23,9 @@ use weir_transport::{Dialer, Socket};
 
 use crate::{
     Error,
-    api::{HEARTBEAT, HEARTBEAT_INTERVAL, Refusal, USER_AGENT_PREFIX, encode_authorization, has_heartbeats},
+    api::{
+        HEARTBEAT, HEARTBEAT_INTERVAL, Refusal, TIME_HEADER, USER_AGENT_PREFIX, encode_authorization, has_heartbeats,
+    },
     tls,
 };
 
@@ -185,6 +187,7 @@ impl<'a> Client<'a> {
         record_progress();
         let mut request = Request::post(path).header(header::HOST, "controller");
         request = request.header(header::USER_AGENT, format!("{USER_AGENT_PREFIX}{}", env!("CARGO_PKG_VERSION")));
+        request = request.header(TIME_HEADER, crate::get_unix_seconds());
         if let Some(authorization) = &self.authorization {
             request = request.header(header::AUTHORIZATION, authorization);
         }

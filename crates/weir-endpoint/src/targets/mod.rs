@@ -205,7 +205,8 @@ impl Targets {
     pub fn watch_address(&self, now: Instant, session: &mut ConnectorSession, key: StreamKey, address: SocketAddr) {
         let Some(report) = session.engine().describe_stream(now, key) else { return };
         let get_flags = |it: &ServiceTarget| (it.address.is_some(), it.dialer.target.address.is_some());
-        let (is_target, has_local_target) = self.table.read().services.get(&report.service).map_or((false, false), get_flags);
+        let (is_target, has_local_target) =
+            self.table.read().services.get(&report.service).map_or((false, false), get_flags);
         session.watch_resolved_address(now, key, DialedAddress { address, is_target, has_local_target });
     }
 

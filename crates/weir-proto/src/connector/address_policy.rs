@@ -149,7 +149,10 @@ impl ConnectorSession {
             return;
         }
         let is_name_unlisted = !is_target && name.is_some_and(|it| !policy.lists_name(&stream.service, it));
-        if !policy.with_scope(ExclusionScope::select(is_target, has_local_target, is_name_unlisted)).allows_address(address) {
+        if !policy
+            .with_scope(ExclusionScope::select(is_target, has_local_target, is_name_unlisted))
+            .allows_address(address)
+        {
             self.engine.end_stream(now, key, Outcome::Reset(Reason::AddressNotAllowed));
         }
     }

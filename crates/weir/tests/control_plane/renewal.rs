@@ -5,7 +5,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use weir_directory::AdmissionError;
+use weir_directory::{AdmissionError, Head};
 use weir_enrollment::get_unix_seconds;
 
 use crate::{fixture::*, support::raw_client::RawClient};
@@ -117,12 +117,12 @@ fn stream_survives_a_forced_retirement_while_relays_and_its_client_cannot_renew(
     check_stream_survives_late_renewals(&["relay-1", "relay-2", "client-0"]);
 }
 
-/// Starts `client` with the wall clock that `specification` describes to libfaketime.
-fn start_with_fake_clock(client: &Node, specification: &str) -> Process {
+/// Starts `node` with the wall clock that `specification` describes to libfaketime.
+fn start_with_fake_clock(node: &Node, specification: &str) -> Process {
     let mut libraries =
         fs::read_dir("/usr/lib").unwrap().map(|it| it.unwrap().path().join("faketime/libfaketimeMT.so.1"));
     let library = libraries.find(|path| path.exists()).expect("the Debian package `libfaketime` is installed");
-    let mut command = client.create_command(&["client"]);
+    let mut command = node.create_command(&[&node.role]);
     Process::spawn(
         command.env("LD_PRELOAD", library).env("FAKETIME", specification).env("FAKETIME_DONT_FAKE_MONOTONIC", "1"),
     )
@@ -176,6 +176,49 @@ fn wrong_client_clock_neither_locks_out_nor_admits_an_expired_credential() {
     network.restart_node(CONTROLLER);
     network.wait_for_echo_stream(0);
     assert!(client.load_identity().credential().expires_at > get_unix_seconds());
+}
+
+/// Runs the controller with its wall clock `offset_days` off, and returns the head after a command that changes the directory.
+fn sign_with_clock_offset(network: &DevNetwork, offset_days: i64, revoked_name: &str) -> (Process, Head) {
+    let (controller, relay) = (network.get_node(CONTROLLER), network.get_node("relay-0"));
+    let process = start_with_fake_clock(controller, &format!("{offset_days:+}d"));
+    wait_until("the controller is ready", || {
+        fetch_document(controller.metrics, "/metrics").is_ok_and(|text| text.contains("weir_controller_ready 1"))
+    });
+    network.change_directory(&["revoke", "--force", revoked_name]);
+    let directory = relay.get_state_directory().load_directory(&relay.load_identity()).unwrap().unwrap();
+    (process, Head::clone(directory.head()))
+}
+
+#[test]
+fn command_at_a_controller_with_a_slow_clock_expires_nothing() {
+    let network = start_network(&["--relays=3"]);
+    let (mut stream, started_at) = (network.open_echo_stream(0), get_unix_seconds());
+    network.get_node(CONTROLLER).kill();
+    // Each start follows a directory that a slow clock has signed.
+    for (offset_days, name) in [(-8, "ada"), (-8, "bo"), (-40, "cy")] {
+        let (_process, head) = sign_with_clock_offset(&network, offset_days, name);
+        assert!(head.expires_at > started_at + 6 * DAY, "{offset_days}: {head:?}");
+        // The rotation makes every node renew.
+        let key_index = head.chain.newest_index() + 1;
+        network.run_admin(&["rotate-key"]);
+        for node in network.select_infrastructure() {
+            wait_until("the node has renewed", || node.load_identity().signed_credential.key_index == key_index);
+            assert!(node.load_identity().credential().expires_at > started_at + 29 * DAY, "{offset_days}");
+        }
+        assert_echo(&mut stream, b"after the command");
+        network.open_echo_stream(0);
+    }
+}
+
+#[test]
+fn directory_does_not_keep_the_time_of_a_clock_that_was_ahead() {
+    let network = start_network(&["--relays=3"]);
+    network.get_node(CONTROLLER).kill();
+    let (_, head) = sign_with_clock_offset(&network, 20, "ada");
+    assert!(head.expires_at > get_unix_seconds() + 26 * DAY, "{head:?}");
+    let (_process, head) = sign_with_clock_offset(&network, 0, "bo");
+    assert!(head.issued_at <= get_unix_seconds() && head.expires_at == head.issued_at + 7 * DAY, "{head:?}");
 }
 
 mod known_issues {

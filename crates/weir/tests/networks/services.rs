@@ -183,10 +183,9 @@ fn alias_below_a_wildcard_does_not_reach_an_excluded_address() {
     for host in ["alias.plant.example", "listed.example"] {
         assert_eq!(open_socks(&client, host, 80).err(), Some(NOT_ALLOWED_CODE), "{host}");
     }
-    for (host, port, expected) in [
-        ("alias.plant.example", 5000, "10.20.0.9 5000"),
-        ("both.plant.example", 80, "10.20.0.2 80"),
-    ] {
+    for (host, port, expected) in
+        [("alias.plant.example", 5000, "10.20.0.9 5000"), ("both.plant.example", 80, "10.20.0.2 80")]
+    {
         assert_dialed(open_socks(&client, host, port).unwrap(), expected);
     }
 
