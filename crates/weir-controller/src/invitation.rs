@@ -264,19 +264,27 @@ impl Transaction<'_> {
     fn add_invitation(&mut self, name: &Name, kind: Kind, mut invitation: Invitation) -> Result<(), Refusal> {
         let mut account =
             self.get_account(name).filter(|it| it.kind == kind).cloned().unwrap_or_else(|| Account::new(kind));
+        let (was_revoked, now) = (account.is_revoked, self.now);
         self.reinstate_account(&mut account);
-        let now = self.now;
         account.invitations.retain(|it| {
             it.device != invitation.device
                 && !invitation.is_successor_of(it)
                 && (it.used_generation.is_some() || it.expires_at > now)
         });
         // An unused token for one device changes nothing for the technician's other devices.
-        let is_deferred = invitation.device.is_some() && !account.devices.is_empty();
-        let groups = invitation.groups.take_if(|_| !is_deferred);
+        let groups = match &invitation.groups {
+            Some(_) if invitation.device.is_some() && !account.devices.is_empty() => None,
+            // The log may lack such a device. A reinstated name loses its other groups at once.
+            Some(named) if invitation.device.is_some() && self.is_recent(self.marks.incomplete_at) => {
+                let kept = Vec::from_iter(account.groups.iter().copied().filter(|id| named.contains(id)));
+                (was_revoked && kept != account.groups).then_some(kept)
+            }
+            _ => invitation.groups.take(),
+        };
         if invitation.groups.is_some() {
             account.invitations.iter_mut().for_each(|it| it.groups = None);
         }
+        groups.iter().for_each(|groups| account.set_groups(groups.clone(), self.entry.version));
         account.invitations.push(invitation);
         let invited = account.invitations.iter().filter_map(|it| it.device.as_ref());
         if invited.chain(account.devices.iter().map(|it| &it.name)).collect::<BTreeSet<_>>().len() > MAX_DEVICE_COUNT {
@@ -285,11 +293,10 @@ impl Transaction<'_> {
                 format!("{name:?} has {MAX_DEVICE_COUNT} devices already; revoke one first"),
             ));
         }
-        let Some(groups) = groups else {
+        if groups.is_none() {
             self.set_account(name, account);
             return Ok(());
-        };
-        account.set_groups(groups, self.entry.version);
+        }
         self.set_memberships(name, account, None)
     }
 }

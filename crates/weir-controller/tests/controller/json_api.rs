@@ -227,10 +227,20 @@ async fn delayed_request_does_not_undo_a_later_command() {
 
 #[tokio::test]
 async fn repeated_staff_list_returns_the_tokens_of_a_lost_reply_once() {
+    check_lost_staff_reply(false).await;
+}
+
+#[tokio::test]
+async fn repeated_staff_list_returns_the_tokens_of_a_lost_reply_after_a_restart() {
+    check_lost_staff_reply(true).await;
+}
+
+async fn check_lost_staff_reply(is_restarted: bool) {
     // The reply exceeds the sockets' buffers, so it cannot be written out unless it is read.
     const JOINER_COUNT: usize = 30_000;
-    let api = Api::start().await;
+    let mut api = Api::start().await;
     let token = api.add_token("portal --role owner").await;
+    let mut relay = if is_restarted { Some(api.network.add_node("relay-0").await) } else { None };
     let rows = (0..JOINER_COUNT).map(|index| json!({ "name": format!("{index:064}"), "groups": ["field"] }));
     let body = json!({ "technicians": Vec::from_iter(rows) });
     let (mut stream, text) = (api.connect().await, body.to_string());
@@ -238,6 +248,11 @@ async fn repeated_staff_list_returns_the_tokens_of_a_lost_reply_once() {
     stream.write_all(format!("PUT /api/v1/staff HTTP/1.1\r\n{headers}\r\n\r\n{text}").as_bytes()).await.unwrap();
     stream.flush().await.unwrap();
     stream.read_u8().await.unwrap();
+    if let Some(relay) = &mut relay {
+        api.network.stop_replica(0).await;
+        api.network.start_replica(0).await;
+        relay.synchronize_directory().await;
+    }
     drop(stream);
     let reply = api.require_success(&token, "PUT staff", body.clone()).await;
     assert_eq!(reply["tokens"].as_array().unwrap().len(), JOINER_COUNT);

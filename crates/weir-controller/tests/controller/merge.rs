@@ -339,9 +339,15 @@ async fn retired_key_is_not_trusted_from_a_node_that_is_unlisted_or_has_renewed(
 #[tokio::test]
 async fn groups_of_a_re_enrollment_apply_to_both_credentials_after_a_merge() {
     // `ada` is in `field` in the backup, and in `ops` in the relay's directory.
-    for (option, expected) in
-        [("", [true, true]), (" --group field", [true, false]), (" --group guests", [false, false])]
-    {
+    // An unused token for one device leaves the groups of the previous credential alone.
+    for (option, expected_before_use, expected) in [
+        ("", [true, true], [true, true]),
+        (" --group field", [true, false], [true, false]),
+        (" --group guests", [false, false], [false, false]),
+        (" --device default", [true, true], [true, true]),
+        (" --device default --group field", [true, true], [true, false]),
+        (" --device default --group guests", [true, true], [false, false]),
+    ] {
         for enrolls_before_merge in [false, true] {
             let mut network = Network::start().await;
             network.apply_topology(&TOPOLOGY.replace("\"field\", ", "\"field\", \"guests\", ")).await.unwrap();
@@ -352,7 +358,8 @@ async fn groups_of_a_re_enrollment_apply_to_both_credentials_after_a_merge() {
             let token = network.invite(&format!("ada --re-enroll{option}")).await;
             if !enrolls_before_merge {
                 relay.synchronize_directory().await;
-                assert_eq!(["tickets", "ssh"].map(|service| relay.is_authorized(&ada, service)), expected, "{option}");
+                let access = ["tickets", "ssh"].map(|service| relay.is_authorized(&ada, service));
+                assert_eq!(access, expected_before_use, "{option}");
             }
             let laptop = network.enroll(&token, "laptop").await.unwrap();
             relay.synchronize_directory().await;
@@ -438,6 +445,45 @@ async fn enrollment_that_is_merged_later_gets_the_groups_of_the_last_command() {
         assert_eq!(["tickets", "ssh"].map(|service| relay.is_authorized(&laptop, service)), expected, "{commands:?}");
         assert_eq!(relay.admit_node(&previous), Err(AdmissionError::Revoked));
     }
+}
+
+#[tokio::test]
+async fn unused_token_for_one_device_gives_no_group_to_an_enrollment_that_is_merged_later() {
+    const INVITE: &str = "invite bo --device tablet --group ops";
+    for (commands, keeps_access) in [
+        (&[INVITE][..], true),
+        (&["invite bo --device tablet --re-enroll --group ops"], true),
+        (&["invite bo --group field", INVITE], true),
+        (&[INVITE, "set-groups bo --none", INVITE], false),
+        (&["sync @staff.csv --yes", INVITE], false),
+        (&["sync @staff.csv --yes --group field", INVITE], true),
+    ] {
+        let (mut network, mut relay, _) = start_with_backup().await;
+        let previous = network.add_node("bo --group field").await;
+        restore_and_fork(&mut network, &mut relay, Some("backup.db")).await;
+        fs::write(network.get_path("staff.csv"), "name,groups\nada,field\nbo,\n").unwrap();
+        let mut reply = json!(null);
+        for command in commands {
+            reply = network.query_admin(command).await;
+        }
+        relay.synchronize_directory().await;
+        let access = ["tickets", "ssh"].map(|service| relay.is_authorized(&previous, service));
+        assert_eq!((relay.admit_node(&previous), access), (Ok(()), [keeps_access, false]), "{commands:?}");
+        let tablet = network.enroll(reply["tokens"][0]["token"].as_str().unwrap(), "tablet").await.unwrap();
+        relay.synchronize_directory().await;
+        assert!(relay.is_authorized(&tablet, "ssh"), "{commands:?}");
+        assert_eq!(relay.admit_node(&previous), Ok(()), "{commands:?}");
+    }
+}
+
+#[tokio::test]
+async fn token_for_one_device_withdraws_the_groups_of_a_reinstated_name_after_a_restoration() {
+    let (mut network, mut relay, _) = start_with_backup().await;
+    restore_and_fork(&mut network, &mut relay, Some("backup.db")).await;
+    network.run_admin("revoke ada").await.unwrap();
+    network.invite("ada --re-enroll --device tablet --group ops").await;
+    network.run_admin("revoke ada --device tablet").await.unwrap();
+    assert_eq!(network.query_admin("invite ada").await["tokens"][0]["groups"], json!([]));
 }
 
 #[tokio::test]
@@ -532,7 +578,13 @@ async fn groups_of_an_invitation_between_two_restorations_are_kept() {
 
 #[tokio::test]
 async fn invitation_in_a_database_that_started_empty_sets_the_groups_of_the_credential() {
-    for (groups, expected) in [("field", [true, false]), ("field,ops", [true, true])] {
+    // An unused token for one device gives the credential no group.
+    for (groups, expected) in [
+        ("field", [true, false]),
+        ("field,ops", [true, true]),
+        ("field --device tablet", [true, false]),
+        ("field,ops --device tablet", [true, false]),
+    ] {
         let (mut network, mut relay, _) = start_with_backup().await;
         let laptop = network.add_node("bo --group field").await;
         restore_and_fork(&mut network, &mut relay, None).await;
