@@ -27,6 +27,7 @@ pub mod spool_name;
 pub mod staff_list;
 pub mod system_state;
 pub mod tun_packet;
+pub mod url_query;
 pub mod websocket;
 
 pub struct Target {
@@ -63,6 +64,7 @@ pub const TARGETS: &[Target] = list_targets!(
     staff_list,
     system_state,
     tun_packet,
+    url_query,
     websocket
 );
 
