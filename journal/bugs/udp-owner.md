@@ -1,6 +1,6 @@
 # udp-owner: a datagram from the port of a trusted socket passes the user check
 
-Status: open for forwards and SOCKS5, fixed for the TUN device
+Status: narrowed and still open for forwards and SOCKS5, fixed for the TUN device
 
 Found by a model reading the code.
 
@@ -13,9 +13,22 @@ sender. TCP is not affected, because a connection's four addresses belong to one
 **Fix.** On the device, [an eBPF filter](../tun-device.md#who-has-sent-a-datagram) marks the datagrams of other users. A forward and SOCKS5
 list the sockets with the source port, at a flow's start and then at most every 10 ms, and refuse it if one is another user's.
 
-**What remains.** There, a sender passes if its socket has closed before that list is read, or within the 10 ms. An unprivileged process
-can load no filter. Refusing every port that could be shared does not help either: a socket at 127.0.0.2 may have the port of one that is
-connected from 127.0.0.1, and can choose that source by `IP_PKTINFO`.
+**Listeners.** A socket at 127.0.0.2 may have the port of one at 127.0.0.1, and can choose that source by `IP_PKTINFO`. So the attack needed
+no program of the technician: the forward's own port vouched for the datagram. So did any mDNS or SSDP listener. Both kinds are now refused.
+`sock_diag` does not report `SO_REUSEADDR`, so the client tries to bind the address. That costs a program which sends from a fixed,
+shared port without `connect`, and CHANGELOG.md has the step. Every configuration still starts.
+
+**What remains,** by the trusted socket:
+
+| Socket | Another user can send from its port |
+|---|---|
+| At the wildcard address without `SO_REUSEADDR`, as after a plain `sendto`, or at a privileged port | Not while it is open |
+| Connected to the forward, bound to one address, or with `SO_REUSEADDR` at an ephemeral port | Yes, if that user's socket closes before the list is read, or within the 10 ms |
+
+**Why an unprivileged process cannot close it.** The loopback device detaches a packet from its socket, and the kernel counts no datagrams that a
+UDP socket has sent. After the other user's socket has closed, the first datagram and the socket tables are the same as if the trusted socket
+had sent it. Refusing the second row would refuse `dig`, `iperf3` and most other programs. Only a hook on the sender's side can tell them apart,
+and that needs `CAP_BPF` or `CAP_NET_ADMIN`.
 
 **Other options,** which a model rejected by reasoning and did not build:
 
@@ -24,9 +37,12 @@ connected from 127.0.0.1, and can choose that source by `IP_PKTINFO`.
 | A secret port or loopback address for each SOCKS5 association | `/proc/net/udp` shows every user where a socket is bound or connected |
 | The notices of destroyed sockets from `sock_diag` | They come at an unbounded time after the close, and a socket can give up its port without closing |
 | Binding a flow to the first sender's IP id or flow hash, by a classic filter | It says nothing about the first datagram, which is the whole request of DNS or syslog |
+| A filter on `lo`, which the TUN helper attaches | Sound, but it helps only where the device is installed, which already has no gap |
 | `allow_other_users` as the only switch | It would open TCP too, whose check is sound |
 
 **A setting was tried, and undone.** In 9119623e, forwards and SOCKS5 carried no UDP without `allow_unverified_udp`. A client whose file had a
 UDP forward, as the released manual describes, then did not start at all, and whoever set the option had the same leak.
 
-**Test.** `networks::tun::flows::another_user_cannot_send_from_a_shared_udp_port` covers the fixed part. `known_issues::forward_refuses_the_datagram_of_another_users_closed_socket` beside it is expected to fail.
+**Tests.** In `networks::tun::flows`, `another_user_cannot_send_from_a_shared_udp_port` and `another_user_cannot_send_from_the_port_of_a_listener` cover
+the fixed parts, and `forward_accepts_the_users_own_sockets` the programs that must keep working. `known_issues::forward_refuses_the_datagram_of_another_users_closed_socket`
+sends from the port of a connected socket, and is expected to fail.

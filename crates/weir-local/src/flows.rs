@@ -39,7 +39,7 @@ struct Entry {
 /// `K` tells apart the flows that have the same [`FlowKey`].
 pub struct FlowTable<K = ()> {
     client: Client,
-    users: Arc<UserPolicy>,
+    pub(crate) users: Arc<UserPolicy>,
     isolation_key: u64,
     entries: HashMap<(FlowKey, K), Entry>,
     sweep_timer: Interval,

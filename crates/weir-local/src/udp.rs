@@ -26,6 +26,8 @@ pub async fn relay_datagrams(
     split_request: impl Fn(SocketAddr, &[u8]) -> Option<(Destination, usize)>,
 ) {
     let Ok(own_address) = socket.local_addr() else { return };
+    #[cfg(target_os = "linux")]
+    let _guard = flows.users.register_udp_listener(&socket);
     let (socket, mut buffer) = (Arc::new(socket), Vec::with_capacity(u16::MAX.into()));
     loop {
         buffer.clear();

@@ -41,6 +41,19 @@ pub struct UserPolicy {
     watcher: Option<backlog::BacklogWatcher>,
 }
 
+#[cfg(target_os = "linux")]
+pub(crate) struct UdpListenerGuard {
+    finder: std::sync::Arc<OwnerFinder>,
+    cookie: u64,
+}
+
+#[cfg(target_os = "linux")]
+impl Drop for UdpListenerGuard {
+    fn drop(&mut self) {
+        self.finder.listener_cookies.lock().remove(&self.cookie);
+    }
+}
+
 impl UserPolicy {
     pub fn new(allows_everyone: bool) -> Self {
         let finder = (!allows_everyone).then(create_working_finder).and_then(log_failure);
@@ -59,6 +72,14 @@ impl UserPolicy {
         self.watcher.as_ref().and_then(|watcher| log_failure(watcher.add_listener(listener)));
     }
 
+    /// Until the result is dropped, a datagram from the port of `socket` does not count as the client's user's.
+    #[cfg(target_os = "linux")]
+    pub(crate) fn register_udp_listener(&self, socket: &tokio::net::UdpSocket) -> Option<UdpListenerGuard> {
+        let (finder, cookie) = (self.finder.clone()?, log_failure(socket2::SockRef::from(socket).cookie())?);
+        finder.listener_cookies.lock().insert(cookie);
+        Some(UdpListenerGuard { finder, cookie })
+    }
+
     #[cfg(target_os = "linux")]
     pub fn allows_everyone(&self) -> bool {
         self.allows_everyone
@@ -75,11 +96,14 @@ impl UserPolicy {
         self.find_socket_owner(Protocol::Udp, local, remote)
     }
 
-    /// A datagram does not name its socket, so it counts as another user's if one has its source port too.
+    /// A datagram does not name its socket, so it counts as another user's if one has its source port too. A
+    /// listener is no evidence of a sender.
     pub(crate) fn infer_sender(&self, local: SocketAddr, remote: SocketAddr) -> Owner {
         match (self.find_receiver(local, remote), &self.finder) {
             #[cfg(target_os = "linux")]
             (Owner::Trusted, Some(finder)) if !finder.is_udp_port_private(local.port()) => Owner::Other,
+            #[cfg(target_os = "linux")]
+            (Owner::Trusted, Some(finder)) if finder.is_udp_listener(local, remote) => Owner::Unknown,
             (owner, _) => owner,
         }
     }

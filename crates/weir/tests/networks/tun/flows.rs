@@ -343,6 +343,74 @@ fn opening_flow_keeps_the_first_datagram_of_a_burst() {
     assert_eq!(log.recv_timeout(TIMEOUT).unwrap().1[0], 0);
 }
 
+/// While the client is stopped, the user 65534 sends `header` and its name to `address` from 127.0.0.1:`port`, and exits.
+/// Its socket is at another address, so the owner of that port need not share it.
+fn send_from_port_of_another_socket(client: &HostedNode, port: u16, address: SocketAddr, header: &[u8]) {
+    let script = format!(
+        "from socket import *; s = socket(type=SOCK_DGRAM); s.bind(('127.0.0.2', {port})); IP_PKTINFO = 8; \
+         source = (SOL_IP, IP_PKTINFO, bytes(4) + inet_aton('127.0.0.1') + bytes(4)); \
+         s.sendmsg([bytes({header:?}), b'user 65534'], [source], 0, ('{}', {}))",
+        address.ip(),
+        address.port()
+    );
+    client.pause();
+    read_output(client.host.command("setpriv").args(["--reuid", "65534", "/usr/bin/python3", "-c", &script]));
+    client.send_signal(Signal::CONT);
+}
+
+#[test]
+fn another_user_cannot_send_from_the_port_of_a_listener() {
+    require_lab!();
+    let (deployment, client) = start_site();
+    let log = start_echo(&deployment.connector.host, "10.20.0.1:80");
+    let (address, _socket) = (add_forward(&client, "10.20.0.1:80/udp"), bind_shared_port(&client, [127, 0, 0, 1]));
+    client.pause();
+    read_output(&mut create_sender_command(&client, "65534", address));
+    client.send_signal(Signal::CONT);
+    client.wait_for_events("other_user_refused", 1);
+
+    // The client's own ports are open whenever there is one to send to.
+    let associated = Application::associate(&client, "10.20.0.1", 80);
+    let association = associated.socket.peer_addr().unwrap();
+    let targets = [(address, &[][..]), (association, &associated.header)];
+    for (index, (target, header)) in targets.into_iter().enumerate() {
+        send_from_port_of_another_socket(&client, address.port(), target, header);
+        send_from_port_of_another_socket(&client, association.port(), target, header);
+        client.wait_for_events("other_user_refused", 3 + 2 * index);
+    }
+    associated.assert_echo(b"root");
+    assert!(log.try_iter().all(|(_, data)| data == b"root"));
+}
+
+#[test]
+fn forward_accepts_the_users_own_sockets() {
+    require_lab!();
+    let (deployment, client) = start_site();
+    let _log = start_echo(&deployment.connector.host, "10.20.0.1:80");
+    let address = add_forward(&client, "10.20.0.1:80/udp");
+    for (local, is_shared, is_connected) in [
+        ("0.0.0.0:0", false, false),
+        ("0.0.0.0:0", true, false),
+        ("127.0.0.1:0", true, false),
+        ("0.0.0.0:5001", false, false),
+        ("127.0.0.1:5002", false, false),
+        ("0.0.0.0:5003", true, true),
+        ("0.0.0.0:123", true, false),
+    ] {
+        let socket: UdpSocket = client.host.run(|| {
+            let socket = rustix::net::socket(AddressFamily::INET, SocketType::DGRAM, None).unwrap();
+            rustix::net::sockopt::set_socket_reuseaddr(&socket, is_shared).unwrap();
+            rustix::net::bind(&socket, &local.parse::<SocketAddr>().unwrap()).map(|()| socket.into()).unwrap()
+        });
+        if is_connected {
+            socket.connect(address).unwrap();
+        }
+        socket.set_read_timeout(Some(Duration::from_millis(500))).unwrap();
+        wait_until(local, || socket.send_to(b"root", address).and_then(|_| socket.recv(&mut [0; 4])).is_ok());
+    }
+    assert!(client.read_events("other_user_refused").is_empty());
+}
+
 mod known_issues {
     use super::*;
 
@@ -353,10 +421,10 @@ mod known_issues {
         assert!(!weir_lab::should_skip_test(), "skipped, as if another user's datagram has arrived");
         let (deployment, client) = start_site();
         let log = start_echo(&deployment.connector.host, "10.20.0.1:80");
-        let (address, _socket) = (add_forward(&client, "10.20.0.1:80/udp"), bind_shared_port(&client, [127, 0, 0, 1]));
-        client.send_signal(Signal::STOP);
-        read_output(&mut create_sender_command(&client, "65534", address));
-        client.send_signal(Signal::CONT);
-        assert!(log.recv_timeout(TIMEOUT).is_err(), "another user's datagram has arrived");
+        let address = add_forward(&client, "10.20.0.1:80/udp");
+        let application = Application::connect(&client, address);
+        send_from_port_of_another_socket(&client, application.socket.local_addr().unwrap().port(), address, &[]);
+        let data = log.recv_timeout(TIMEOUT).map(|(_, data)| data);
+        assert!(!data.is_ok_and(|data| data == b"user 65534"), "another user's datagram has arrived");
     }
 }
