@@ -66,4 +66,20 @@ It was written while protocol 3 was unreleased, and changed the trie's hash, the
 | A new protocol version, with a migration of the log | Not built. Laptops would have no access between the relays' upgrade and their own |
 | Remove it | Chosen. The figures are those of the columns *Before*, apart from memory |
 
-So directory-leak is open again. No skippable addition can close it: a client of the release verifies one hash over all public records, and needs every service for that.
+So directory-leak is open again. No skippable addition alone can close it: a client of the release verifies one hash over all public records, and needs every service for that.
+
+## A compatible design, not built
+
+While a laptop of the release must work, any technician can fetch what that laptop gets. So the leak can end only at a step after the last laptop's upgrade. What can be compatible is everything up to that step. A model designed this from the protocol, and measured nothing.
+
+| Part | Design | Why the release accepts it |
+|---|---|---|
+| The two tries | Their hash stays | Stored directories and logs verify unchanged |
+| The index | A third trie, with the leaves and proofs above. Its root is one public record of a new kind, which is not critical. The hashes of the groups are private records, likewise | A node hashes and forwards a record that it does not know |
+| A client's view | Proofs follow the existing gossip, fetch and renewal as appended fields. A client asks for them only if the root record exists | Each side ignores what follows a message that it knows. A request's addition goes into the URL's query |
+| The step | An admin's command moves the services from kind 10 to a private, critical kind, in one directory. `admin status` names the nodes and devices whose last release is older, and the command refuses while a relay or connector is | It comes last. A laptop of the release still verifies its directory, sees no service, and renews |
+| A new network | It starts after the step | It has no older laptop |
+
+Before the step a client has every service, so its view is unused. After it, the costs above apply. A restoration or a merge must keep the step, as it keeps a revocation.
+
+What stands in the way is size. The removed code changed about 1,300 lines in weir-directory and weir-enrollment alone, besides the relay's gossip and the client's lookups. It would need both record kinds in the log, the merge and the import, and a test with the released binary on each side of the step. It also adds a command.

@@ -25,6 +25,14 @@ That version can also precede an earlier command that this replica has not read 
 
 With one release build on three loaded vCPUs, a Python client looked up and created 500 users, three times each way in turn. A user took 2.2, 2.5 and 3.0 ms on one connection, and 7.7, 7.8 and 9.9 ms with a connection for each request, the client's handshakes included.
 
+A later run looked for a way back to that speed: 1,000 users, six times, on three vCPUs at a load average of 70 to 90. A user took 11.9 to 14.3 ms, of which the two handshakes were 5.9 to 7.5, the look-up 0.9 to 1.2 and the creation 4.8 to 6.0. RSA added about 1 ms over P-256. The controller's profile was flat: apart from context switches, no function had over 4%. So only fewer handshakes would help, and none of these was built:
+
+| Option | Why not |
+|---|---|
+| Keep a connection after an empty look-up, or during a run of creations | The server cannot choose the next request. A pool can leave that connection idle and then use it for a deactivation, which is identity-8 again |
+| In a conflict, redirect with 307, or close without a response | A client that repeats no `PATCH` by itself delays the deactivation until its next cycle |
+| In a conflict, send `100 Continue` and wait for TCP's acknowledgement | It shows an open socket, and not a caller that still waits |
+
 ## What has no version of its own
 
 | Write | Its date |
