@@ -6,7 +6,7 @@ Found by a model tester.
 
 **How it showed.** One replica started 8 days behind, and every stream was reset. So it was after a command at that replica.
 
-**Cause.** It signed its own time plus `directory_lifetime`. Credentials and tokens had the same date.
+**Cause.** It signed its own time plus `directory_lifetime`. Credentials had the same date.
 
 **Failed attempts.**
 
@@ -17,9 +17,11 @@ Found by a model tester.
 
 Both fail because a log that is ahead of the replica's clock looks the same whichever of the two is wrong.
 
-**Fix.** The nodes decide, since a directory expires by their clocks. Each poll has the header `weir-time`. A write is dated by the replica's clock, or by the latest time that both the log and the median of the polling nodes have reached. Hostile nodes therefore cannot move the date past one that a controller has signed. With no reading, as from nodes of 0.3.0, the write has the replica's own date and keeps the previous expiry. `clock.rs` holds the rule, and replaces the special case for a start.
+**Fix.** The nodes decide, since a directory expires by their clocks. Each poll has the header `weir-time`. A directory or a node's credential is dated by the replica's clock, or by the latest time that both the log and the median of the polling nodes have reached. Hostile nodes therefore cannot move the date past one that a controller has signed. With no reading, as from nodes of 0.3.0, the directory has the replica's own date and keeps the previous expiry. `clock.rs` holds the rule, and replaces the special case for a start.
 
 A reading ages by the log's time, because the monotonic clock of a paused virtual machine stops together with its wall clock.
+
+**Wrong guess.** The first version gave the whole write that time. Tokens and grants are also dated and checked outside a write, by the replica's own clock, so a new token would have been expired, and a grant too long.
 
 **Cost.** About 25 bytes for each request. With nodes of 0.3.0 only, the expiry that a fast clock has signed stays until one is upgraded, and a slow replica still issues credentials by its own clock. A slow replica that is the only one does not extend the directory, which then ends at its previous expiry.
 

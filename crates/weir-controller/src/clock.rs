@@ -1,4 +1,4 @@
-//! Dates a write, although this replica's clock or an earlier writer's may be wrong.
+//! Dates directories and credentials, although this replica's clock or an earlier writer's may be wrong.
 //!
 //! If the log has a later time than this replica's clock, either the clock is behind or that writer's was ahead. The log
 //! cannot tell which. The relays and connectors can, and it is by their clocks that a directory expires.

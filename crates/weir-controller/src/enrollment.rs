@@ -225,7 +225,7 @@ impl Transaction<'_> {
             keys: Some(keys),
             token_hash: None,
             key_index: self.authority.chain().newest_index(),
-            expires_at: self.now + self.config.get_credential_lifetime(is_signed_in).as_secs(),
+            expires_at: self.write_time.now + self.config.get_credential_lifetime(is_signed_in).as_secs(),
             is_signed_in,
         });
         let entry = self.contents.identities.get(name.as_str());
@@ -276,8 +276,8 @@ impl Transaction<'_> {
             keys: device.keys.ok_or(AdmissionError::NotListed)?,
             groups: account.get_effective_groups(),
             generation,
-            issued_at: self.now,
-            expires_at: self.now + self.config.get_credential_lifetime(device.is_signed_in).as_secs(),
+            issued_at: self.write_time.now,
+            expires_at: self.write_time.now + self.config.get_credential_lifetime(device.is_signed_in).as_secs(),
         })
     }
 }

@@ -380,8 +380,8 @@ async fn replica_with_a_slow_clock_signs_no_directory_that_expires_sooner() {
     let model = Model::start(1).await;
     let expires_at = model.controller.get_snapshot().directory.head().expires_at;
     let sign_directory = |transaction: &mut Transaction<'_>| {
-        transaction.write_time = model.controller.compute_write_time(transaction.base, transaction.now - 30 * 86_400);
-        transaction.now = transaction.write_time.now;
+        transaction.now -= 30 * 86_400;
+        transaction.write_time = model.controller.compute_write_time(transaction.base, transaction.now);
         transaction.require_signature();
         Ok(())
     };

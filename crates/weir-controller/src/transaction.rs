@@ -29,6 +29,7 @@ pub(crate) struct Transaction<'a> {
     pub key_file: &'a KeyFile,
     pub base: &'a Snapshot,
     pub now: UnixSeconds,
+    /// For the directory and the credentials, which nodes check. What this replica checks itself is dated by `now`.
     pub write_time: WriteTime,
     /// Of the next audit entries.
     pub actor: String,
@@ -129,12 +130,12 @@ impl Controller {
 impl<'a> Transaction<'a> {
     fn new(controller: &'a Controller, base: &'a Snapshot, actor: &str) -> Self {
         let version = create_serial_number(base.version().max(base.directory.version()));
-        let write_time = controller.compute_write_time(base, get_unix_seconds());
+        let now = get_unix_seconds();
         Self {
             config: &controller.config,
             key_file: &controller.key_file,
             base,
-            now: write_time.now,
+            now,
             actor: actor.into(),
             authority: base.authority.clone(),
             contents: base.contents().clone(),
@@ -142,7 +143,7 @@ impl<'a> Transaction<'a> {
             marks: base.marks.clone(),
             entry: LogEntry { version, ..LogEntry::default() },
             new_subjects: BTreeMap::new(),
-            write_time,
+            write_time: controller.compute_write_time(base, now),
             is_signature_required: false,
             is_discarded: false,
         }
@@ -218,8 +219,13 @@ impl<'a> Transaction<'a> {
         if is_first || has_new_head || self.contents != *base.contents() {
             let (version, expires_at) =
                 (self.entry.version, self.write_time.compute_expiry(head, self.config.directory_lifetime));
-            let signed =
-                self.authority.sign_changes(Some(&base.directory), &self.contents, version, self.now, expires_at);
+            let signed = self.authority.sign_changes(
+                Some(&base.directory),
+                &self.contents,
+                version,
+                self.write_time.now,
+                expires_at,
+            );
             let update =
                 if is_first { signed.create_update(0, Scope::Full) } else { signed.create_delta(&base.directory) };
             self.entry.directory.push(update);

@@ -206,6 +206,9 @@ fn command_at_a_controller_with_a_slow_clock_expires_nothing() {
             wait_until("the node has renewed", || node.load_identity().signed_credential.key_index == key_index);
             assert!(node.load_identity().credential().expires_at > started_at + 29 * DAY, "{offset_days}");
         }
+        // A token is issued and checked by the controller's own clock.
+        let token = network.run_admin(&["invite", &format!("{name}-2"), "--lifetime", "1h"]);
+        read_output(create_command(&["enroll", token.trim()]).env_clear().env("HOME", network.directory().join(name)));
         assert_echo(&mut stream, b"after the command");
         network.open_echo_stream(0);
     }
