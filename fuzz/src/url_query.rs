@@ -2,12 +2,12 @@
 
 use serde::{Serialize, de::DeserializeOwned};
 use weir_directory::{LogPosition, access::Coverage, encode};
-use weir_enrollment::api::{CopyDetails, format_target, parse_query};
+use weir_enrollment::api::{AccessQuery, CopyDetails, format_target, parse_query};
 
 pub fn run_input(input: &[u8]) {
     let query = String::from_utf8_lossy(input);
     check_round_trip::<CopyDetails>(&query);
-    check_round_trip::<Coverage>(&query);
+    check_round_trip::<AccessQuery>(&query);
 }
 
 fn check_round_trip<T: Serialize + DeserializeOwned>(query: &str) {
