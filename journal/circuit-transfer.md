@@ -30,6 +30,13 @@ with everything around them. The connector's part alone is about 4 s of one work
 Each session still has its one `Break`, since the connector cannot know at the restore whether a relay will transfer anything. Those of idle sessions are spread over 0.9 s.
 Data does not wait for them.
 
+## Every relay needs the successor's link
+
+At full size, 10,500 of an upgrade's 253,000 interruptions were still `connector_link_lost`, and a relay transfers nothing then. By reading, there were two causes:
+
+- A relay took a reset for a restart only if the old link had delivered a byte after the successor's dial. An idle link need not, since the handover follows within milliseconds. The successor's capability now says so.
+- The successor counted its relays. After a relay's or a region's failure the predecessor has more than `relay_count`, so it was ready without some. It now waits for those names, and for 1 s instead of 0.5.
+
 ## Wrong guess
 
 That a subflow's two counts of `Progress` messages were all of its state. The first reply after a transfer then acknowledged a message from long before, with a delay of zero. The client

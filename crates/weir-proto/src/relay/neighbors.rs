@@ -276,15 +276,15 @@ impl Relay {
         ids.collect::<Vec<_>>().into_iter().for_each(|id| self.links.close(id, CloseReason::Restarting));
     }
 
-    /// Whether the connector of `closed` opened another link while that one still answered, as only a standby does.
+    /// Whether the connector of `closed` has a later link from a standby. One of an earlier release does not say that it is
+    /// a standby, but only a standby opens a link while another still answers.
     fn has_successor(&self, now: Instant, closed: &Link<CircuitSide>) -> bool {
-        let mut links = self.infrastructure_links.iter().filter_map(|&id| self.links.get(id));
-        !closed.is_overdue(now)
-            && links.any(|link| {
-                link.peer().name == closed.peer().name
-                    && link.created_at() < closed.last_received_at()
-                    && link.created_at() > closed.created_at()
-            })
+        let links = self.infrastructure_links.iter().filter_map(|&id| self.links.get(id));
+        let mut later =
+            links.filter(|it| it.peer().name == closed.peer().name && it.created_at() > closed.created_at());
+        later.any(|link| {
+            link.accepts_transfers() || (!closed.is_overdue(now) && link.created_at() < closed.last_received_at())
+        })
     }
 
     pub(super) fn count_client_circuits(&self, name: &Name) -> usize {

@@ -29,8 +29,8 @@ use crate::{config::Config, connector::ConnectorNode};
 const METRICS_BACKLOG: u32 = 128;
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// A relay sends new circuits to a connector's newest link, where they wait. So with one relay attached, the others
-/// get only this long.
-const ATTACH_MARGIN: Duration = Duration::from_millis(500);
+/// get only this long. It covers six round trips of 160 ms, for the first link and then those to the relay's other workers.
+const ATTACH_MARGIN: Duration = Duration::from_secs(1);
 
 /// What a successor has been given by its predecessor.
 struct Takeover {
@@ -68,20 +68,19 @@ impl Takeover {
         };
         let node = ConnectorNode::start(config, metrics_listener, Some(predecessor)).await?;
         let server = UpgradeServer::new(&node, self.hello.monitor_pid, None)?;
-        let relay_count = node.config.connector.to_connector_config().relay_count;
-        self.receive_handover(&node.connector, relay_count).await?;
+        self.receive_handover(&node.connector).await?;
         server.run_node(node, Ok(self.control_listener)).await
     }
 
     /// Returns once the standby `connector` serves the predecessor's sessions.
-    async fn receive_handover(&self, connector: &Connector, relay_count: usize) -> Result<()> {
+    async fn receive_handover(&self, connector: &Connector) -> Result<()> {
         ensure!(
             connector.get_public_keys() == self.hello.keys,
             "the state directory has other keys than the connector"
         );
         // As long as a standby runs, the relays send it circuits, and no client turns to a replica.
         let report_readiness = async {
-            self.wait_until_ready(connector, relay_count).await?;
+            self.wait_until_ready(connector).await?;
             self.channel
                 .send_message(&Progress::Ready { version: env!("CARGO_PKG_VERSION").into(), accepts_circuits: true })?;
             sleep(TRANSFER_TIMEOUT).await;
@@ -103,15 +102,20 @@ impl Takeover {
     }
 
     /// A predecessor without relays is in an outage, which its successor need not end.
-    async fn wait_until_ready(&self, connector: &Connector, relay_count: usize) -> Result<()> {
-        let (shared, expected_count) = (connector.shared(), self.hello.relays.len().min(relay_count));
+    async fn wait_until_ready(&self, connector: &Connector) -> Result<()> {
+        let (shared, relays) = (connector.shared(), &self.hello.relays);
         let is_started = || {
-            shared.get_attached_relays().len() >= expected_count.min(1)
+            (relays.is_empty() || !shared.get_attached_relays().is_empty())
                 && shared.get_directory_version() >= self.hello.directory_version
         };
         let timeout = START_TIMEOUT / 2;
         ensure!(wait_until(timeout, is_started).await, "no relay was attached within {} s", timeout.as_secs());
-        wait_until(ATTACH_MARGIN, || shared.get_attached_relays().len() >= expected_count).await;
+        // A relay without a link of this process cannot transfer its circuits. They may be more than `relay_count`.
+        let has_all_relays = || {
+            let attached = shared.get_attached_relays();
+            relays.iter().all(|relay| attached.contains(relay))
+        };
+        wait_until(ATTACH_MARGIN, has_all_relays).await;
         Ok(())
     }
 

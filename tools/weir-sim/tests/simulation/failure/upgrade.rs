@@ -196,6 +196,29 @@ fn idle_sessions_keep_their_circuits_through_upgrades_and_deliver_at_once() -> T
     Ok(())
 }
 
+/// The old links are idle, so nothing has arrived on them since the standby attached.
+#[test]
+fn a_reset_of_an_idle_link_transfers_its_circuits() -> TestResult {
+    for seed in 0..10 {
+        let (mut simulation, client) = start_simulation(create_topology(6), seed)?;
+        let handle = simulation.add_stream(StreamPlan::keystrokes(client, 0, seconds(30), 2));
+        simulation.run_for(seconds(20) + millis(50 * seed))?;
+        let (connector, relays) = (get_connector(&simulation), simulation.topology().select_hosts(Role::Relay));
+        let connections: Vec<_> =
+            relays.into_iter().flat_map(|it| simulation.find_connections(it, connector)).collect();
+        let built_count = count_built_hops(&simulation);
+        simulation.inject_fault(Fault::StartSuccessor(connector))?;
+        simulation.run_for(millis(20))?;
+        connections.into_iter().for_each(|(socket, _)| simulation.reset_socket(socket));
+        simulation.inject_fault(Fault::HandOver(connector))?;
+        simulation.run_for(seconds(3))?;
+        assert_eq!(count_built_hops(&simulation), built_count, "seed {seed}");
+        simulation.run_until_idle(seconds(30))?;
+        assert!(simulation.get_stream(handle).is_complete(), "seed {seed}");
+    }
+    Ok(())
+}
+
 /// A circuit that has lost a cell with the old link, in either direction, must be built again and fail no integrity check.
 #[test]
 fn a_circuit_that_has_lost_cells_is_not_transferred() -> TestResult {
