@@ -176,12 +176,17 @@ fn park_and_resume(client_count: usize, outage: Duration) -> TestResult {
     simulation.run_for(outage)?;
     let (statistics, returned_at) = (get_statistics(&simulation), simulation.now());
     assert_eq!((statistics.session_count, statistics.evicted_session_count), (session_count, 0));
+    let count_hops = |it: &Simulation| sum_over_relays(it, |it| it.collect_statistics().created_circuit_count as usize);
+    let parked_hop_count = count_hops(&simulation);
     simulation.inject_fault(Fault::Recover(connector))?;
     while get_statistics(&simulation).session_count > 0 {
         assert!(simulation.now() - returned_at < seconds(120), "{:?}", get_statistics(&simulation));
         simulation.run_for(millis(500))?;
     }
+    let hop_count = count_hops(&simulation) - parked_hop_count;
     println!("{statistics:?} resumed within {:?}", simulation.now() - returned_at);
+    println!("hops built: {parked_hop_count} until the return, and {hop_count} in it");
+    assert!(hop_count <= 3 * session_count * 21 / 20, "{hop_count} hops were built for {session_count} sessions");
     assert!(simulation.streams().iter().flat_map(|stream| stream.ends()).all(|end| !end.is_closed()));
     Ok(())
 }
@@ -189,6 +194,11 @@ fn park_and_resume(client_count: usize, outage: Duration) -> TestResult {
 #[test]
 fn a_thousand_parked_sessions_return_at_once() -> TestResult {
     park_and_resume(10, seconds(20))
+}
+
+#[test]
+fn five_thousand_parked_sessions_return_with_one_build_each() -> TestResult {
+    park_and_resume(50, seconds(30))
 }
 
 #[test]
