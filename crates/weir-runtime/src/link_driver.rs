@@ -548,8 +548,11 @@ impl LinkDriver {
                 Action::Disconnect(link, connection) => drop(self.remove_slot((link, connection))),
                 Action::LimitRetransmissionTimeout(link, limit) => {
                     let grace = node.links().get(link).map(Link::silence_grace).unwrap_or_default();
-                    let io = self.get_io((link, Connection::Interactive));
-                    io.into_iter().for_each(|io| io.limit_retransmission_timeout(limit, grace));
+                    let connections = node.links().get(link).map(Link::get_probed_connections).unwrap_or_default();
+                    for connection in connections.iter() {
+                        let io = self.get_io((link, connection));
+                        io.into_iter().for_each(|io| io.limit_retransmission_timeout(limit, grace));
+                    }
                 }
                 Action::Close(link, farewell) => {
                     self.check_stalled_link(node);

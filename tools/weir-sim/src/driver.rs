@@ -135,8 +135,12 @@ impl Simulation {
                     .for_each(|it| self.close_socket(it));
             }
             Action::LimitRetransmissionTimeout(link, limit) => {
-                let socket = self.workers[worker].sockets.get(&(link, Connection::Interactive));
-                socket.into_iter().for_each(|&socket| self.network.limit_retransmission_timeout(socket, limit));
+                let machine = &mut self.workers[worker].machine;
+                let probed = with_node!(*machine, node => node.links().get(link).map(|it| it.get_probed_connections()));
+                for connection in probed.unwrap_or_default().iter() {
+                    let socket = self.workers[worker].sockets.get(&(link, connection));
+                    socket.into_iter().for_each(|&socket| self.network.limit_retransmission_timeout(socket, limit));
+                }
             }
             Action::Close(link, record) => {
                 let connections = (link, Connection::Interactive)..=(link, Connection::Bulk(u8::MAX));

@@ -390,6 +390,17 @@ impl<T: Copy> Link<T> {
         self.silence_grace
     }
 
+    /// Returns the connections that [`Action::LimitRetransmissionTimeout`] applies to. On a client's link, a full packet each
+    /// second from each bulk connection would delay the keystrokes on its other links.
+    pub fn get_probed_connections(&self) -> ConnectionSet {
+        // Only a client lets the relay choose its worker.
+        let is_own_client = self.dial.as_ref().is_some_and(|dial| dial.purpose == Purpose::Link { worker_index: None });
+        let has_client = is_own_client || self.peer.role == Role::Client;
+        let mut connections = if has_client { ConnectionSet::default() } else { self.bulk.connections.open };
+        connections.insert(Connection::Interactive);
+        connections
+    }
+
     pub fn is_overdue(&self, now: Instant) -> bool {
         now >= self.overdue_at()
     }

@@ -84,7 +84,7 @@ pub enum Action {
     Transmit(LinkId),
     /// Close one bulk connection. The link goes on.
     Disconnect(LinkId, Connection),
-    /// Limit TCP's retransmission timeout on the interactive connection, or with `None` restore the system's limit.
+    /// Limit TCP's retransmission timeout on [`Link::get_probed_connections`], or with `None` restore the system's limit.
     LimitRetransmissionTimeout(LinkId, Option<Duration>),
     /// Close all connections and cancel any dial, after trying to send this record.
     Close(LinkId, Option<Vec<u8>>),

@@ -13,6 +13,7 @@ mod narrowband;
 mod parking;
 mod roaming;
 mod silence;
+mod site_outage;
 mod timing;
 mod upgrade;
 mod worldwide;
