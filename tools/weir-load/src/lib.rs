@@ -35,6 +35,7 @@ mod generator;
 mod histogram;
 mod protocol;
 mod service;
+mod stall_monitor;
 mod usage;
 mod workload;
 

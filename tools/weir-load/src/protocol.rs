@@ -19,6 +19,8 @@ pub(crate) const UNLIMITED: u64 = u64::MAX;
 pub(crate) const MIN_FRAME_INTERVAL: Duration = Duration::from_millis(1);
 const MAGIC: u64 = u64::from_be_bytes(*b"WEIRLD02");
 const HOP_PREFIX: &str = "WEIRHOP ";
+/// Takes the place of a header, and asks for every byte back.
+pub(crate) const ECHO_HEADER: [u8; HEADER_SIZE] = [b'E'; HEADER_SIZE];
 const RECORD_SIZE: usize = 16;
 /// The value of the end record. Any other value is a progress record: the upload payload verified so far, or on a
 /// stream of [`Frames`] a Unix time in microseconds.

@@ -17,6 +17,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::deploy::read_node_table;
 use crate::generator::get_unix_time;
+use crate::stall_monitor::StallMonitor;
 use crate::usage::read_usage;
 
 /// A paused node accepts a connection and never answers.
@@ -37,6 +38,9 @@ pub struct SampleOptions {
     output: PathBuf,
     #[arg(long, default_value = "1s", value_parser = humantime::parse_duration)]
     interval: Duration,
+    /// Also record stalls of this host's CPUs, and long round trips to these forwarders
+    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
+    forwarders: Vec<String>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -58,13 +62,13 @@ pub async fn run_sampler(options: &SampleOptions) -> Result<()> {
     let nodes = read_node_table(&options.nodes)?;
     let output = File::options().create(true).append(true).open(&options.output);
     let mut output = output.with_context(|| format!("cannot open {}", options.output.display()))?;
+    let monitor = StallMonitor::start(&options.forwarders)?;
     loop {
         sleep(get_time_to_next_sample(options.interval.max(Duration::from_millis(10)))).await;
         let time = get_unix_time().as_millis() as f64 / 1e3;
         let mut samples = JoinSet::new();
-        samples.spawn(
-            async move { Sample { time, node: "host".into(), role: "host".into(), values: read_host_values() } },
-        );
+        let values = read_host_values().into_iter().chain(monitor.take_values()).collect();
+        samples.spawn(async move { Sample { time, node: "host".into(), role: "host".into(), values } });
         for node in &nodes {
             let Some(values) = read_process_values(&options.pid_directory.join(format!("{}.pid", node.name))) else {
                 continue;

@@ -17,7 +17,7 @@ use crate::dial::chunked::{ChunkedStream, REQUEST_START, RESPONSE_HEAD};
 use crate::executor::Executor;
 use crate::generator::get_unix_time;
 use crate::history::{Ending, Recorder, Side};
-use crate::protocol::{HEADER_SIZE, Header, MIN_FRAME_INTERVAL, decode_hop};
+use crate::protocol::{ECHO_HEADER, HEADER_SIZE, Header, MIN_FRAME_INTERVAL, decode_hop};
 use crate::{Error, History};
 
 /// The minimum time between progress records, which bounds the reverse traffic that an upload causes.
@@ -154,6 +154,10 @@ async fn dispatch_connection(
         let mut next = TcpStream::connect(address).await?;
         next.set_nodelay(true)?;
         return tokio::io::copy_bidirectional(&mut stream, &mut next).await.map(drop);
+    }
+    if bytes == Some(ECHO_HEADER) {
+        let (mut reader, mut writer) = stream.split();
+        return tokio::io::copy(&mut reader, &mut writer).await.map(drop);
     }
     if let Some(bytes) = bytes.take_if(|bytes| bytes.starts_with(REQUEST_START)) {
         let mut stream = ChunkedStream::new(move_stream(stream, &bulk_runtime)?, RESPONSE_HEAD, bytes.into());

@@ -73,6 +73,14 @@ impl Attribution<'_> {
         (faults, unexplained)
     }
 
+    /// Returns the time and the `detail` of each interruption in `log` that no fault explains.
+    pub fn list_unexplained<'b>(&self, log: &'b NodeLog) -> impl Iterator<Item = (f64, &'b str)> {
+        let events = log.events.iter().filter(|it| it.event == BreakKind::Interrupted);
+        events.filter(|it| self.find_cause(&log.name, it).is_none()).map(|it| {
+            (it.timestamp.as_duration().as_secs_f64() - self.start_seconds, it.detail.as_deref().unwrap_or_default())
+        })
+    }
+
     /// Returns the latest injection at the reporting node, or at a node that the event names.
     fn find_cause(&self, log_name: &str, event: &BreakEvent) -> Option<&Injection> {
         let words = event.detail.as_deref().unwrap_or_default().split([' ', '(', ')']).chain([log_name]);

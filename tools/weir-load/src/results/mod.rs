@@ -1,6 +1,7 @@
 //! Packs what one host recorded into a small file, and reports on the files of all hosts.
 
 mod attribution;
+mod causes;
 mod columns;
 mod figures;
 pub(crate) mod series;

@@ -9,12 +9,13 @@ use jiff::Timestamp;
 use serde_json::{Value, json};
 
 use super::attribution::{Attribution, Injection};
+use super::causes::{CauseFinder, GENERATOR_STALL};
 use super::figures::evaluate_figure;
 use super::series::{NodeSeries, list_statistics};
 use super::time_use::{Host, TimeUse};
 use super::{Evaluation, HostResults};
 use crate::check::{Violation, ViolationKind, check_history};
-use crate::measurements::{Measurements, Window};
+use crate::measurements::{Measurements, Second, Window};
 use crate::report::{Histogram, PATH_LENGTH, summarize_classes};
 
 type Nodes = BTreeMap<String, NodeSeries>;
@@ -82,12 +83,16 @@ fn parse_window(text: &str) -> Result<Window> {
 pub fn report_results(options: &ReportOptions) -> Result<(Value, bool)> {
     let (mut generators, mut records, mut logs, mut missing_reports) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
     let (mut nodes, mut evaluation, mut hosts) = (Nodes::new(), Evaluation::default(), BTreeMap::new());
-    let mut timed_hosts = Vec::new();
+    let (mut timed_hosts, mut client_logs) = (Vec::new(), Vec::new());
     for path in &options.files {
-        let results = HostResults::load(path).with_context(|| format!("cannot load {}", path.display()))?;
+        let mut results = HostResults::load(path).with_context(|| format!("cannot load {}", path.display()))?;
         let host = path.file_stem().unwrap_or_default().to_string_lossy();
         hosts.insert(host.to_string(), summarize_host(&results));
         timed_hosts.extend(options.time_use.then(|| Host::new(&host, &results, logs.len())).transpose()?);
+        if !results.generators.is_empty() {
+            add_generator_stalls(&mut results);
+            client_logs.push((host.to_string(), logs.len()..logs.len() + results.logs.len()));
+        }
         generators.extend(results.generators);
         records.extend(results.histories.iter().flat_map(|history| history.unpack_records()));
         logs.extend(results.logs.iter().map(|log| log.unpack_log()));
@@ -139,6 +144,13 @@ pub fn report_results(options: &ReportOptions) -> Result<(Value, bool)> {
     let (fault_seconds, report_timeout) = (options.fault_seconds, options.report_timeout);
     let attribution = Attribution { injections: &injections, start_seconds, fault_seconds, report_timeout };
     let (reports, unexplained_breaks) = attribution.attribute_events(&logs, &fault_times);
+    let (finder, mut causes) = (CauseFinder::new(&nodes), BTreeMap::<_, BTreeMap<_, u64>>::new());
+    for (host, indices) in &client_logs {
+        for (time, detail) in logs[indices.clone()].iter().flat_map(|log| attribution.list_unexplained(log)) {
+            let (cause, location) = finder.find_cause(host, detail, time as f32);
+            *causes.entry(cause).or_default().entry(location).or_default() += 1;
+        }
+    }
     let (mut faults, late_count) = (Vec::new(), reports.iter().map(|it| it.late_count).sum::<usize>());
     for (index, (&start, reports)) in fault_times.iter().zip(reports).enumerate() {
         let end = fault_times.get(index + 1).map_or(f64::INFINITY, |next| *next).min(start + fault_seconds);
@@ -184,6 +196,7 @@ pub fn report_results(options: &ReportOptions) -> Result<(Value, bool)> {
         "faults": faults,
         "late_reports": late_count,
         "unexplained_breaks": unexplained_breaks,
+        "unexplained_break_causes": causes,
         "hosts": hosts,
         "check": {
             "streams": check.stream_count,
@@ -225,6 +238,18 @@ pub fn report_results(options: &ReportOptions) -> Result<(Value, bool)> {
     (report["scenario"], report["fault_targets"]) = (scenario, json!(evaluation.fault_targets));
     (report["figures"], report["failed_limits"]) = (json!(figures), json!(failed_limits));
     Ok((report, failed_limits.is_empty()))
+}
+
+/// Adds the lateness of the host's generators to its sampled values, at the second in which each wait ended.
+fn add_generator_stalls(results: &mut HostResults) {
+    let seconds = results.generators.values().flat_map(|it| it.seconds.iter().enumerate());
+    let get_stall = |(index, second): (usize, &Second)| {
+        let delay = second.send_delay.get_percentile_ms(100.0)? as f32 / 1e3;
+        Some((index as f32 + 1.0 + delay, delay))
+    };
+    let mut stalls: Vec<_> = seconds.filter_map(get_stall).collect();
+    stalls.sort_by(|left, right| left.0.total_cmp(&right.0));
+    results.nodes.entry("host".into()).or_default().values.insert(GENERATOR_STALL.into(), stalls);
 }
 
 fn summarize_load<'a>(load: &Measurements, windows: impl Iterator<Item = (&'a String, Value)>) -> Value {

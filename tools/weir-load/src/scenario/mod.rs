@@ -20,7 +20,7 @@ use toml::Table;
 use weir_lab::{Host, Lab, LabOptions, Selector};
 
 use self::file::{Scenario, load_cases, merge_tables};
-use self::node::list_cpus;
+pub(crate) use self::node::{list_cpus, pin_thread};
 use self::table::{Trial, format_table};
 use self::testbed::{System, Testbed};
 use crate::deploy::expand_range;

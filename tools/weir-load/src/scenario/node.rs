@@ -150,13 +150,13 @@ impl Drop for Node {
 }
 
 /// Does nothing if `cpus` is empty. `None` is the calling thread.
-pub(super) fn pin_thread(thread: Option<Pid>, cpus: &[usize]) -> rustix::io::Result<()> {
+pub(crate) fn pin_thread(thread: Option<Pid>, cpus: &[usize]) -> rustix::io::Result<()> {
     let mut set = CpuSet::new();
     cpus.iter().for_each(|&cpu| set.set(cpu));
     if cpus.is_empty() { Ok(()) } else { sched_setaffinity(thread, &set) }
 }
 
-pub(super) fn list_cpus() -> Result<Vec<usize>> {
+pub(crate) fn list_cpus() -> Result<Vec<usize>> {
     let set = sched_getaffinity(None)?;
     Ok((0..CpuSet::MAX_CPU).filter(|&cpu| set.is_set(cpu)).collect())
 }

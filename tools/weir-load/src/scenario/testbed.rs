@@ -1,6 +1,6 @@
 //! Starts the nodes of a scenario that belong on this machine, runs its loads and faults, and collects the results.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::Write;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
@@ -341,6 +341,9 @@ impl<'a> Testbed<'a> {
         let samples = File::options().create(true).append(true).open(&samples_path)?;
         let paths = ["--nodes".into(), table_path.clone(), "--pid-directory".into(), self.data_directory.into()];
         let interval = scenario.environment.get("WEIR_SAMPLE_INTERVAL").map_or("1s", String::as_str);
+        let port = scenario.get_specification().ok().and_then(|it| it.ports.forwarder);
+        let relay_hosts = self.nodes.iter().filter(|it| it.role == "relay").filter_map(|it| it.remote_host.as_ref());
+        let forwarders: BTreeSet<_> = relay_hosts.filter_map(|host| Some(format!("{host}:{}", port?))).collect();
         let sampler = self.add_node(
             "sampler",
             "sampler",
@@ -349,6 +352,7 @@ impl<'a> Testbed<'a> {
             &paths,
         );
         sampler.command.extend(["--output".into(), samples_path]);
+        sampler.command.extend(forwarders.into_iter().map(|address| format!("--forwarders={address}").into()));
         sampler.start()?;
 
         let start_time = start_time.unwrap_or((get_unix_time() + Duration::from_millis(1200)).as_secs());
