@@ -87,3 +87,10 @@ No stream was lost, against 7. Failed opens fell from 356 to 84 in twice the tim
 | A region: 3.5 times | Not isolated. The remaining relays' hosts take the region's packets, and then fall silent themselves | 139,000 streams were interrupted by silent client links in the three minutes around it, which include the rolling restart. Retransmissions rose twelvefold |
 | Relay CPU: 3 times | [Wakeups and packets](packet-cost.md#fourth-round) at a low load for each core | Half of a relay's time is in the kernel. The tunnels take three times as much again, so this test bed would not show a gain |
 | A calm peak: no | A queue of over 1.7 s at a host looks like a hung relay, which must be reported | 92,000 interruptions, all but 22 on ten client hosts. Seven of those had 97% of them, and a plain TCP p99 of 1.4 to 9.4 s |
+
+## With each stall measured
+
+The question: what causes each interruption, late report and failed open at full size, and does a relay with 30,000 circuits crash calmly? The runs above blame
+"bad hosts" by their plain TCP's p99, which names no event. One machine does not show these interruptions, and a fifth of the size is calm, so this takes the same
+108 hosts, with a peak of 150 s. Each host now records its CPUs' stalls and its round trips to every relay's host.
+
