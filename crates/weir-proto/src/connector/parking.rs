@@ -6,6 +6,9 @@
 //!
 //! An outage on the connector's side, such as an upgrade, says nothing about a client. None of the sessions that it has
 //! interrupted gives way until they have had time to return, and for as long as some of them still do.
+//!
+//! Nor does a short silence while other sessions return from theirs. That is congestion, and an eviction would trade an
+//! online client's streams for a new one.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -26,6 +29,8 @@ const IDENTITY_SHARE_DIVISOR: usize = 8;
 const ADMISSION_SIZE: usize = 32 << 10;
 /// From the end of the connector's outage, for its clients to notice that and to resume.
 const RETURN_TIMEOUT: Duration = RESUME_TIMEOUT.saturating_mul(2);
+/// A longer outage of a client is not put down to congestion.
+const MAX_CONGESTION_OUTAGE: Duration = Duration::from_secs(30);
 
 /// The time of the failure and the session's number, so that the oldest sorts first.
 pub(super) type ParkingKey = (Instant, u64);
@@ -75,6 +80,8 @@ pub(super) struct Parking {
     /// At most `2 * IDENTITY_SHARE_DIVISOR` identities exceed their share.
     large_identities: BTreeSet<Name>,
     exemption: Option<Exemption>,
+    /// When a session last returned from a short outage on its own side, unless `RESUME_TIMEOUT` has passed since.
+    short_outage_ended_at: Option<Instant>,
     /// The streams of recently evicted sessions whose sockets no failed connect has claimed.
     released_count: usize,
     /// The value of `evicted_session_count` at the last tick.
@@ -97,6 +104,7 @@ impl Parking {
             by_service,
             large_identities,
             exemption,
+            short_outage_ended_at: None,
             released_count,
             previous_evicted_count,
             statistics,
@@ -136,9 +144,13 @@ impl Parking {
         exemption.ends_at = exemption.ends_at.max(ends_at);
     }
 
-    /// A session has returned from an outage on the connector's side that began at `failed_at`.
-    pub fn record_return(&mut self, now: Instant, failed_at: Instant) {
-        if let Some(exemption) = self.exemption.as_mut().filter(|it| it.failure_times.contains(&failed_at)) {
+    /// A session has returned from an outage that began at `failed_at`.
+    pub fn record_return(&mut self, now: Instant, failed_at: Instant, is_connector_side: bool) {
+        if !is_connector_side {
+            if now - failed_at < MAX_CONGESTION_OUTAGE {
+                self.short_outage_ended_at = Some(now);
+            }
+        } else if let Some(exemption) = self.exemption.as_mut().filter(|it| it.failure_times.contains(&failed_at)) {
             exemption.ends_at = exemption.ends_at.max(now + RESUME_TIMEOUT);
         }
     }
@@ -149,9 +161,9 @@ impl Parking {
     }
 
     pub fn run_tick(&mut self, now: Instant) {
-        if self.exemption.take_if(|exemption| now >= exemption.ends_at).is_some() {
-            self.enforce_memory_quota();
-        }
+        self.exemption.take_if(|exemption| now >= exemption.ends_at);
+        self.short_outage_ended_at.take_if(|time| now - *time >= RESUME_TIMEOUT);
+        self.enforce_memory_quota();
         let evicted_count = self.statistics.evicted_session_count;
         if std::mem::replace(&mut self.previous_evicted_count, evicted_count) == evicted_count
             && self.evicted.is_empty()
@@ -171,11 +183,18 @@ impl Parking {
         &self,
         keys: &'a BTreeSet<ParkingKey>,
     ) -> impl Iterator<Item = &'a ParkingKey> + use<'a> {
-        self.list_evictable_ranges().flat_map(|range| keys.range(range))
+        let end = self.get_evictable_end();
+        self.list_evictable_ranges().flat_map(|range| keys.range(range)).take_while(move |key| key.0 < end)
+    }
+
+    /// Sessions that have failed since this time may only be congested.
+    fn get_evictable_end(&self) -> Instant {
+        self.short_outage_ended_at.map_or(Instant::NEVER, |time| time - MAX_CONGESTION_OUTAGE)
     }
 
     fn list_evictable_sessions(&self) -> impl Iterator<Item = (&ParkingKey, &ParkedSession)> {
-        self.list_evictable_ranges().flat_map(|range| self.sessions.range(range))
+        let end = self.get_evictable_end();
+        self.list_evictable_ranges().flat_map(|range| self.sessions.range(range)).take_while(move |it| it.0.0 < end)
     }
 
     /// Returns whether the session was being evicted.

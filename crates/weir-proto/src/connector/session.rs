@@ -181,10 +181,10 @@ impl ConnectorSession {
     ) -> Result<(), Reason> {
         let mut run = self.engine.start_run(links, key, lane, cells)?;
         while let Some(body) = self.engine.read_body(key, &mut run)? {
-            if let Some(outage) = self.engine.sessions[self.key].outage()
-                && matches!(outage.cause.reason, Reason::ConnectorRestarting | Reason::ConnectorLinkLost)
-            {
-                self.shared.parking.lock().record_return(now, outage.failed_at);
+            if let Some(outage) = self.engine.sessions[self.key].outage() {
+                let is_connector_side =
+                    matches!(outage.cause.reason, Reason::ConnectorRestarting | Reason::ConnectorLinkLost);
+                self.shared.parking.lock().record_return(now, outage.failed_at, is_connector_side);
             }
             if self.engine.circuits[key].session.is_none() {
                 self.join_circuit(now, key)?;

@@ -302,6 +302,42 @@ fn sessions_that_return_in_turn_from_an_upgrade_or_a_sites_outage_are_not_evicte
     Ok(())
 }
 
+/// Clients are silent for 8 s in turn, as behind a full queue, and another one opens a stream every second.
+#[test]
+fn new_streams_evict_no_client_of_a_congested_network_but_one_that_stays_away() -> TestResult {
+    for is_service_limited in [false, true] {
+        let mut topology = create_network(7);
+        if is_service_limited {
+            let limits = ServiceLimits { max_streams: 60, ..ServiceLimits::default() };
+            topology.connector_config.services.insert(get_service_name(0), limits);
+        } else {
+            topology.connector_config.descriptor_limit = 120;
+        }
+        let (mut simulation, clients) = start_network(topology)?;
+        let plan = |client| StreamPlan::keystrokes(client, 0, millis(500), 1000);
+        let handles: Vec<Vec<_>> =
+            clients[1..].iter().map(|&it| (0..10).map(|_| simulation.add_stream(plan(it))).collect()).collect();
+        simulation.run_for(seconds(5))?;
+        for second in 0..70 {
+            let client = clients[1 + second / 2 % 5];
+            if second % 2 == 0 {
+                simulation.inject_fault(Fault::Pause(client))?;
+                simulation.inject_fault(Fault::Recover(clients[1 + (second / 2 + 1) % 5]))?;
+            }
+            if second == 20 {
+                simulation.inject_fault(Fault::Crash(clients[6]))?;
+            }
+            if second >= 10 {
+                simulation.add_stream(StreamPlan::download(clients[0], 0, 100));
+            }
+            simulation.run_for(seconds(1))?;
+        }
+        let evicted = handles.iter().map(|it| it.iter().any(|&handle| is_evicted(&simulation, handle)));
+        assert_eq!(evicted.collect::<Vec<_>>(), [false, false, false, false, false, true], "{is_service_limited}");
+    }
+    Ok(())
+}
+
 #[test]
 fn a_lowered_limit_evicts_only_if_that_brings_the_service_below_it() -> TestResult {
     for (live_count, is_admitted) in [(5, false), (2, true)] {
