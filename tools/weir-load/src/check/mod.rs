@@ -193,8 +193,13 @@ impl<'a> Checker<'a> {
         let is_withdrawn =
             events.iter().any(|(_, event)| event.detail.as_ref().is_some_and(|it| it.starts_with(&withdrawal)))
                 && events.iter().all(|(_, event)| event.confirmed_offset == 0 && self.join_record(event).is_none());
+        // A connector can close its socket long before the stream ends, and another stream then reuses the port.
+        let records = events.iter().filter_map(|(_, event)| self.join_record(event));
+        let client_id = records.filter(|record| record.side == Side::Generator).find_map(|record| record.id);
+        let service_record = client_id.and_then(|id| self.by_id.get(&(id, Side::Service))).map(|records| records[0]);
         for (index, &(log_name, event)) in events.iter().enumerate() {
             let record = self.join_record(event);
+            let record = record.map(|it| service_record.filter(|_| it.side == Side::Service).unwrap_or(it));
             let (id, far_record) =
                 (record.and_then(|record| record.id), record.and_then(|record| self.find_far_record(record)));
             self.report.event_count += 1;

@@ -69,6 +69,27 @@ fn find_violations(plant_fault: impl FnOnce(&mut Scenario)) -> Vec<ViolationKind
 }
 
 #[test]
+fn a_connectors_event_belongs_to_its_stream_after_the_port_was_reused() {
+    let reuse_port = |scenario: &mut Scenario| {
+        scenario.records[1].closed_at = create_time(5);
+        let mut later = scenario.records.clone();
+        for record in &mut later {
+            (record.id, record.opened_at, record.closed_at) = (Some(2), create_time(6), create_time(40));
+            let direction = DirectionRecord { bytes: 200, is_complete: true, ending: Ending::Eof };
+            (record.sent, record.received) = (direction, direction);
+        }
+        later[0].local_address = None;
+        scenario.records.extend(later);
+    };
+    assert!(!find_violations(reuse_port).contains(&FalseConfirmedOffset));
+    let violations = find_violations(|scenario| {
+        reuse_port(scenario);
+        scenario.logs[1].events[2].confirmed_offset = 7001;
+    });
+    assert!(violations.contains(&FalseConfirmedOffset));
+}
+
+#[test]
 fn correctly_reported_break_passes() {
     let report = Scenario::new().check();
     assert!(report.violations.is_empty(), "{report:?}");
