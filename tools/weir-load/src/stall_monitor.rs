@@ -35,8 +35,8 @@ impl StallMonitor {
             let monitor = monitor.clone();
             thread::spawn(move || monitor.watch_cpu(cpu));
         }
-        for address in forwarders.iter().cloned() {
-            let monitor = monitor.clone();
+        for address in forwarders {
+            let (monitor, address) = (monitor.clone(), address.clone());
             tokio::spawn(async move {
                 // A fault can reset the connection, and other hosts start at other times.
                 while monitor.watch_path(&address).await.is_err() {

@@ -14,6 +14,7 @@ const SAMPLE_SECONDS: f32 = 1.0;
 /// Only a round trip of this length makes a report without a failure right.
 const LONG_DELAY_SECONDS: f32 = 3.0;
 const MIN_DELAY_SECONDS: f32 = 1.0;
+const MAX_IDLE_FRACTION: f64 = 0.125;
 
 pub(super) struct CauseFinder<'a> {
     /// Names are `HOST/NODE`.
@@ -58,8 +59,20 @@ impl<'a> CauseFinder<'a> {
         match delay {
             LONG_DELAY_SECONDS.. => (format!("{cause}_over_3_s"), location),
             MIN_DELAY_SECONDS.. => (format!("{cause}_1_to_3_s"), location),
-            _ => ("unknown".into(), hosts.join(" ")),
+            _ => match hosts.iter().find(|host| self.is_cpu_full(host, time) == Some(true)) {
+                Some(&host) => ("cpu_full".into(), host.into()),
+                None => ("unknown".into(), hosts.join(" ")),
+            },
         }
+    }
+
+    /// A busy thread then waits for a CPU, although one that has slept does not.
+    fn is_cpu_full(&self, host: &str, time: f32) -> Option<bool> {
+        let (node, window) =
+            (self.nodes.get(&format!("{host}/host"))?, (time - REPORT_SECONDS) as usize..time as usize);
+        let [busy, stolen, idle] =
+            ["cpu_seconds", "steal_seconds", "idle_seconds"].map(|name| node.get_statistic(name, "rate", &window));
+        Some(idle? < MAX_IDLE_FRACTION * (busy? + stolen? + idle?))
     }
 
     /// Returns the longest of the delays that had begun at `time` and had not ended long before it.
@@ -91,6 +104,10 @@ mod tests {
         ] {
             nodes.entry(format!("{host}/host")).or_default().add_sample(end, [(name.into(), delay)].into());
         }
+        for (second, busy, idle) in [(80.0, 0.0, 0.0), (85.0, 19.0, 1.0), (90.0, 29.0, 11.0)] {
+            let values = [("cpu_seconds", busy), ("steal_seconds", 0.0), ("idle_seconds", idle)];
+            nodes.get_mut("b/host").unwrap().add_sample(second, values.map(|(name, it)| (name.into(), it)).into());
+        }
         let finder = CauseFinder::new(&nodes);
         for (detail, time, cause, location) in [
             ("client_link_silent (relay-1)", 9.5, "cpu_stall_1_to_3_s", "a"),
@@ -100,6 +117,8 @@ mod tests {
             ("client_link_silent (relay-2)", 50.0, "client_stall_over_3_s", "c"),
             ("link_silent (relay-1 to relay-2)", 50.0, "unknown", "a b"),
             ("link_silent (relay-1 to relay-2)", 71.0, "queue_1_to_3_s", "a b"),
+            ("client_link_silent (relay-2)", 85.0, "cpu_full", "b"),
+            ("client_link_silent (relay-2)", 90.0, "unknown", "c b"),
         ] {
             assert_eq!(finder.find_cause("c", detail, time), (cause.into(), location.into()), "{detail} at {time}");
         }
