@@ -33,6 +33,10 @@ Simulator, RTT 700 ms, 30 seeds, from the outage's end to the next echo in secon
 
 The cost is one packet a second in each direction on a silent link, for at most 60 s.
 
+**A closed socket kept the limit.** A client closes a failed relay's link as soon as its sessions have moved, and the kernel went on for two minutes. At full size, a host with 2,000 clients
+retransmitted 3,500 segments a second for a region's whole outage. The limit now ends with the link. With 400 clients and two of eight relays cut off, both sides together
+retransmitted 197 segments a second instead of 357, in one run each. The relays' side of each link stays open for 60 s.
+
 **Failed: limiting the bulk connections too.** Toward a relay that was cut off, each repeated a full packet every second, and keystrokes
 on the new path waited 28 ms behind them in 3 of 80 seeds. After a pong, the link replaces bulk connections that stay silent.
 

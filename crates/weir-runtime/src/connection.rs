@@ -49,6 +49,7 @@ pub(crate) struct ConnectionIo {
     unsent: Vec<u8>,
     unsent_offset: usize,
     needs_flush: bool,
+    has_retransmission_limit: bool,
     unsent_limit: usize,
     /// The kernel may hold more than a heartbeat for this socket.
     was_busy: bool,
@@ -93,6 +94,7 @@ impl ConnectionIo {
             unsent: Vec::new(),
             unsent_offset: 0,
             needs_flush: false,
+            has_retransmission_limit: false,
             unsent_limit: platform::UNSENT_LIMIT,
             was_busy: false,
             segment_counts: Default::default(),
@@ -263,8 +265,16 @@ impl ConnectionIo {
         }
     }
 
-    pub fn limit_retransmission_timeout(&self, limit: Option<std::time::Duration>, grace: std::time::Duration) {
+    pub fn limit_retransmission_timeout(&mut self, limit: Option<std::time::Duration>, grace: std::time::Duration) {
         platform::limit_retransmission_timeout(&self.socket, limit, grace);
+        self.has_retransmission_limit = limit.is_some();
+    }
+
+    /// For a socket that is about to close. The kernel would otherwise retransmit on it every second for minutes.
+    pub fn restore_backoff(&self) {
+        if self.has_retransmission_limit {
+            platform::restore_retransmission_backoff(&self.socket);
+        }
     }
 
     /// Returns the segments that were sent and lost since the last call.

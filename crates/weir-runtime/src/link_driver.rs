@@ -641,6 +641,7 @@ impl LinkDriver {
             if memory.send.is_some_and(|it| it.is_stalled()) {
                 io.discard_on_close();
             }
+            io.restore_backoff();
             // The first slot is the interactive connection.
             let mut record = farewell.take().filter(|_| !io.is_write_blocked());
             let write_record = |buffer: &mut [u8]| {

@@ -68,14 +68,28 @@ pub fn limit_segment_size(socket: SockRef<'_>, bytes: u32) {
     let _ = (socket, bytes);
 }
 
+#[cfg(target_os = "linux")]
+const TCP_RTO_MAX_MS: libc::c_int = 44;
+#[cfg(target_os = "linux")]
+const DEFAULT_LIMIT_MS: u128 = 120_000;
+
+/// Removes the limit of [`limit_retransmission_timeout`], and keeps the time after which the kernel ends the connection.
+pub fn restore_retransmission_backoff(socket: &Socket) {
+    #[cfg(target_os = "linux")]
+    {
+        let socket = SockRef::from(socket.tcp_stream());
+        // It fails only where the limit has failed too.
+        let _ = unix::set_option(&socket, libc::IPPROTO_TCP, TCP_RTO_MAX_MS, DEFAULT_LIMIT_MS as u32);
+    }
+    let _ = socket;
+}
+
 /// Sets `TCP_RTO_MAX_MS`, which only Linux 6.15 and later have, or with `None` restores its default. A limit also shortens
 /// the time after which the kernel ends the connection, so that is set to a minute more than `grace`, after which the caller
 /// closes the socket. The kernel keeps a closed socket, and retransmits on it, until that time.
 pub fn limit_retransmission_timeout(socket: &Socket, limit: Option<std::time::Duration>, grace: std::time::Duration) {
     #[cfg(target_os = "linux")]
     {
-        const TCP_RTO_MAX_MS: libc::c_int = 44;
-        const DEFAULT_LIMIT_MS: u128 = 120_000;
         let socket = SockRef::from(socket.tcp_stream());
         let limit_ms = limit.map_or(DEFAULT_LIMIT_MS, |limit| limit.as_millis().min(DEFAULT_LIMIT_MS));
         let user_timeout_ms = (grace.as_millis() + 60_000).min(i32::MAX as u128);
