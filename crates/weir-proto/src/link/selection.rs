@@ -5,6 +5,8 @@
 //! A circuit's paced turn goes to its short lane before its bulk lane, so that lane takes nothing from other circuits.
 //! Once the short lane leads by `BURST_SIZE` cells or `MAX_LEAD_SECONDS`, the two share the turns equally.
 
+use std::time::Duration;
+
 use super::{
     BURST_SIZE, BulkLimit, Circuit, Link, Slot,
     accounts::{Accounts, Share, ShareKey},
@@ -17,13 +19,16 @@ use crate::{
     Instant,
     link::CellSource,
     scheduler::QUANTUM,
-    wire::{CELL_SIZE, Lane, RecordWriter, RunHeader},
+    wire::{CELL_SIZE, Lane, MAX_CHUNK_LENGTH, RecordWriter, RunHeader},
 };
 
 /// The most that an account's later bulk turns repay for its interactive cells.
 const MAX_DEBT_CELLS: u32 = ((32 << 10) / CELL_SIZE) as u32;
 /// The debt up to which an account's short lanes go ahead of its turn.
 const MAX_ADVANCE_CELLS: u32 = 2 * BURST_SIZE as u32;
+/// While a CPU is saturated, turns are sized so that every waiting account has one within this time. A debt can be worth
+/// many such cycles, so an account that has not sent for this long sends a quantum before it repays more.
+const SATURATED_CYCLE_TIME: Duration = Duration::from_secs(1);
 /// The longest time for which a circuit's short lane keeps its bulk lane waiting.
 const MAX_LEAD_SECONDS: u64 = 1;
 /// What one turn pays for in advance when no other cells wait, so that an unopposed flood makes full writes.
@@ -163,6 +168,9 @@ impl<T: Copy> Link<T> {
             } else {
                 self.shares.advance_excess = self.shares.advance_excess.saturating_sub(run_length);
                 share.has_just_prepaid = turn.circuit.is_none();
+                if run_length >= turn_count {
+                    share.quantum_sent_at = now;
+                }
                 accounts.spend_bandwidth_cells(share, run_length);
                 self.shares.charge_other_links(turn.share, run_length);
                 cell_count += run_length;
@@ -174,12 +182,16 @@ impl<T: Copy> Link<T> {
     /// Each turn costs every later hop its cache misses, and the receiver an acknowledgement, whatever its length.
     pub(super) fn adapt_quantum(&mut self, now: Instant) {
         let rate = if self.receiver.is_saturated { self.get_estimate(now).delivered_bytes_per_second } else { 0 };
-        let size = ((rate / SATURATED_TURNS_PER_SECOND) as usize).min(MAX_SATURATED_QUANTUM_SIZE);
+        let account_count = self.shares.schedulers[Class::Paced as usize].len().max(1);
+        let cycle_size = (rate as f64 * SATURATED_CYCLE_TIME.as_secs_f64()) as usize / account_count;
+        let size = ((rate / SATURATED_TURNS_PER_SECOND) as usize).min(cycle_size).min(MAX_SATURATED_QUANTUM_SIZE);
         self.shares.schedulers[Class::Paced as usize].set_backlogged_quantum(size / CELL_SIZE);
+        // A receiver can use only whole chunks, so shorter turns would deliver no sooner.
+        let max_count = if rate == 0 { usize::MAX } else { (cycle_size / CELL_SIZE).max(MAX_CHUNK_LENGTH) };
         // At a small share of a connector's port, a whole quantum would keep the other accounts waiting for seconds.
         let share_cells = self.bulk.get_share_rate() / CELL_SIZE as f64;
         let packet_count = ((share_cells * PORT_TURN_SECONDS) as usize / CELLS_PER_PACKET).max(1);
-        self.shares.schedulers[Class::Paced as usize].set_quantum(packet_count * CELLS_PER_PACKET);
+        self.shares.schedulers[Class::Paced as usize].set_quantum(max_count.min(packet_count * CELLS_PER_PACKET));
         // A burst then lasts for about a second of that share.
         self.shares.burst_divisor = (f64::from(BURST_SIZE) / share_cells).min(BURST_SIZE.into()) as u32;
     }
@@ -277,7 +289,10 @@ impl<T: Copy> Link<T> {
             } else if circuit.is_none() && !share.is_demoted {
                 share.is_scheduled[class as usize] = !scheduler.retire_current(share.is_in_burst(class));
                 accounts.return_grant(share);
-            } else if share.debt_count >= scheduler.quantum().into() && !share.is_in_burst(class) {
+            } else if share.debt_count >= scheduler.quantum().into()
+                && !share.is_in_burst(class)
+                && !(self.receiver.is_saturated && now - share.quantum_sent_at > SATURATED_CYCLE_TIME)
+            {
                 share.debt_count -= u32::from(scheduler.quantum());
                 scheduler.charge_current(scheduler.quantum().into(), false);
             } else if let max_count @ 1.. = accounts.count_bandwidth_cells(now, share) {
@@ -374,8 +389,6 @@ impl<T: Copy> Link<T> {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
     use crate::{
         link::{Connection, Fill, test_support::create_unpaced_link},
@@ -423,5 +436,37 @@ mod tests {
             let [[_, short, bulk], [.., other]] = send_records(100);
             assert!(bulk > short && (short + bulk).abs_diff(other) <= other / 10, "{short}, {bulk} and {other} cells");
         }
+    }
+
+    #[test]
+    fn an_account_in_debt_sends_in_every_second_behind_a_saturated_cpu_and_still_repays() {
+        const STEP: Duration = Duration::from_millis(100);
+        let mut now = Instant::ZERO + Duration::from_secs(10);
+        let (mut table, id) = create_unpaced_link(now);
+        let credit = Frame::LinkCredit {
+            limit: u64::MAX,
+            initial_window: u32::MAX,
+            account_window: u32::MAX,
+            interactive_reserve: 0,
+        };
+        table.read_incoming(now, id, Connection::Interactive, &mut credit.encode_record().as_mut_slice());
+        for (index, circuit, account) in [(0, CircuitId(1), AccountId(0)), (1, CircuitId(3), AccountId(1))] {
+            let attachment = table.accept_circuit(id, circuit, index, account).unwrap();
+            table.wake_lane(attachment, Lane::Bulk);
+        }
+        (0..20).for_each(|_| table.record_cpu_load(100));
+        let debtor = table.get_mut(id).unwrap().shares.entries.values_mut().next().unwrap();
+        (debtor.debt_count, debtor.recent_cell_count) = (4 * MAX_ADVANCE_CELLS, BURST_SIZE.into());
+        let (mut source, mut progress_at) = (EndlessSource::default(), now);
+        for _ in 0..200 {
+            let sent_counts = source.0[0];
+            now = now + STEP;
+            table.poll_transmit(now, id, Connection::Interactive, &mut [0; MAX_RECORD_SIZE], &mut source);
+            progress_at = if source.0[0] == sent_counts { progress_at } else { now };
+            assert!(now - progress_at <= SATURATED_CYCLE_TIME + STEP, "no cell for {:?}", now - progress_at);
+        }
+        let [debtor_count, other_count] = source.0.map(|counts| counts[Lane::Bulk as usize]);
+        let lag = other_count - debtor_count;
+        assert!(lag.abs_diff(4 * MAX_ADVANCE_CELLS as usize) <= 2 * usize::from(QUANTUM), "a lag of {lag} cells");
     }
 }

@@ -102,6 +102,30 @@ fn uploads_share_a_connectors_port_whatever_their_last_relay() -> TestResult {
 }
 
 #[test]
+fn every_upload_behind_congested_relays_progresses_in_each_cycle_of_turns() -> TestResult {
+    let mut topology = create_topology(3);
+    let link = AccessLink::new(50_000_000, millis(60));
+    let clients: Vec<_> = (0..240).map(|_| topology.add_client(0, link)).collect();
+    let (mut simulation, _) = start_simulation(topology, 1)?;
+    simulation.steps_per_conservation_check = 10_000;
+    let add_upload = |&client| simulation.add_stream(StreamPlan::upload(client, 0, 1 << 40));
+    let uploads: Vec<_> = clients.iter().map(add_upload).collect();
+    for relay in simulation.topology().select_hosts(Role::Relay) {
+        simulation.cpu_loads.insert(relay, CpuLoad::Congested);
+    }
+    simulation.run_for(seconds(6))?;
+    let read_counts = |it: &Simulation| Vec::from_iter(uploads.iter().map(|&handle| count_read_bytes(it, &[handle])));
+    for _ in 0..4 {
+        let start_counts = read_counts(&simulation);
+        simulation.run_for(millis(2500))?;
+        let stalled_count =
+            read_counts(&simulation).iter().zip(start_counts).filter(|(end, start)| *end == start).count();
+        assert_eq!(stalled_count, 0, "uploads without a byte in 2.5 s");
+    }
+    Ok(())
+}
+
+#[test]
 fn a_busy_cpu_adds_little_to_the_queue_of_a_slow_link() -> TestResult {
     for link in ["rate=4 delay=30 queue=400", "rate=30 delay=15 queue=200", "rate=6 delay=10 queue=300 aggregation=5"] {
         let link = link.parse().expect("a valid link");

@@ -45,6 +45,8 @@ pub(in crate::link) struct Share {
     pub prepaid_count: u32,
     /// Interactive cells that went ahead of others' bulk cells, which bulk turns have yet to pay for.
     pub debt_count: u32,
+    /// When a paced run of the share last completed a quantum.
+    pub quantum_sent_at: Instant,
     /// Cells sent, less a burst for each housekeeping that found the bulk lanes empty.
     pub recent_cell_count: u32,
     /// Cells that the bandwidth limit has granted.
@@ -95,6 +97,7 @@ impl Shares {
                 is_awaiting_advance: false,
                 prepaid_count: 0,
                 debt_count: 0,
+                quantum_sent_at: Instant::ZERO,
                 recent_cell_count: 0,
                 granted_count: 0,
                 usages: Default::default(),

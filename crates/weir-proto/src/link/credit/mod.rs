@@ -432,6 +432,8 @@ pub(super) struct LinkReceiver {
     pub is_saturated: bool,
     /// While paced cells get link credit only in [turns](turns): the timeout of its last one, or `ZERO`.
     turn_timeout_at: Option<Instant>,
+    /// The size of that turn.
+    turn_cell_count: u64,
     /// The link is in the [`TurnQueue`].
     is_awaiting_turn: bool,
 }
@@ -465,6 +467,7 @@ impl LinkReceiver {
             interactive_reserve: 0,
             is_saturated: false,
             turn_timeout_at: None,
+            turn_cell_count: TURN_CELLS,
             is_awaiting_turn: false,
         }
     }
@@ -577,7 +580,7 @@ impl LinkReceiver {
         let target = if self.turn_timeout_at.is_some() {
             let needed = self.estimator.update_saturated(now, self.received, rtt);
             self.interactive_reserve = idle_window.min(allowed / 4);
-            self.window = self.interactive_reserve + needed.max(TURN_CELLS);
+            self.window = self.interactive_reserve + needed.max(self.turn_cell_count);
             self.outstanding().max(self.interactive_reserve) + turn_count
         } else {
             self.window = self.estimator.update(now, self.received, rtt).max(idle_window);
@@ -588,7 +591,7 @@ impl LinkReceiver {
         let growth = target.min(allowed).saturating_sub(self.outstanding());
         let headroom = policy.pool.get_transport_headroom();
         // Small grants are skipped while plenty is outstanding, or a short budget would cost a frame per cell.
-        let has_grown = growth > (self.outstanding() / 4).min(TURN_CELLS - 1)
+        let has_grown = growth > (self.outstanding() / 4).min(self.turn_cell_count - 1)
             && self.reservation.try_resize(self.committed_bytes() + growth as usize * CELL_COST, headroom);
         if has_grown {
             self.limit += growth;
@@ -610,6 +613,7 @@ impl LinkReceiver {
         let has_ended = !self.is_awaiting_turn && self.turn_timeout_at.take_if(is_unneeded).is_some();
         if has_ended {
             self.estimator.restart(now, self.received);
+            self.turn_cell_count = TURN_CELLS;
         }
         has_ended
     }
@@ -620,9 +624,9 @@ impl LinkReceiver {
 
     /// Queues the link for a turn if it has used half of the last one.
     pub fn request_turn(&mut self, now: Instant, id: LinkId, turns: &mut TurnQueue) {
-        let window = self.window.max(self.interactive_reserve + TURN_CELLS);
+        let window = self.window.max(self.interactive_reserve + self.turn_cell_count);
         if let Some(timeout_at) = self.turn_timeout_at
-            && self.outstanding() + TURN_CELLS / 2 <= window
+            && self.outstanding() + self.turn_cell_count / 2 <= window
             && !std::mem::replace(&mut self.is_awaiting_turn, true)
         {
             turns.push_link(now, id, timeout_at);
@@ -631,10 +635,12 @@ impl LinkReceiver {
 
     /// Returns whether the peer must be told.
     #[must_use]
-    pub fn take_turn(&mut self, now: Instant, rtt: Duration, id: LinkId, turns: &mut TurnQueue) -> bool {
-        (self.turn_timeout_at, self.is_awaiting_turn) = (Some(turns.start_turn(now, id, rtt)), false);
+    pub fn take_turn(&mut self, now: Instant, rtt: Duration, turn: (LinkId, u64), turns: &mut TurnQueue) -> bool {
+        let (id, cell_count) = turn;
+        (self.turn_timeout_at, self.is_awaiting_turn) = (Some(turns.start_turn(now, turn, rtt)), false);
+        self.turn_cell_count = cell_count;
         let limit = self.limit;
-        let has_changed = self.grant_credit(now, rtt, TURN_CELLS);
+        let has_changed = self.grant_credit(now, rtt, cell_count);
         // A fast link needs several turns in flight.
         if self.limit > limit {
             self.request_turn(now, id, turns);

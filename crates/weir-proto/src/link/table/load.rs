@@ -36,9 +36,9 @@ impl<T: Copy> LinkTable<T> {
     }
 
     pub(super) fn grant_credit_turns(&mut self, now: Instant) {
-        while let Some(id) = self.turns.pop_link(now) {
+        while let Some(turn @ (id, _)) = self.turns.pop_link(now) {
             let Some(link) = self.links.get_mut(id) else { continue };
-            link.control.link_credit |= link.receiver.take_turn(now, link.liveness.rtt(), id, &mut self.turns);
+            link.control.link_credit |= link.receiver.take_turn(now, link.liveness.rtt(), turn, &mut self.turns);
             let reports = std::mem::take(&mut link.held_reports).into_iter();
             link.circuit_control.extend(reports.map(|(slot, lane)| (slot, CircuitControl::Credit(lane))));
             link.control.circuit_credit |= !link.circuit_control.is_empty();
