@@ -5,7 +5,7 @@ use std::{ops::Add, time::Duration};
 
 use rand::{Rng, RngExt};
 
-use crate::{Directory, Name, RelayStatus, StatusBody, StatusTable, health::HealthView};
+use crate::{Directory, Name, RelayStatus, StatusBody, StatusTable, health::HealthView, mesh::Placement};
 
 /// Assumed between two regions until a relay has measured it.
 const UNKNOWN_RTT: Duration = Duration::from_millis(150);
@@ -65,6 +65,14 @@ pub struct PathCost {
     pub delay: Duration,
 }
 
+impl Add for PathCost {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self { risk: self.risk + other.risk, delay: self.delay + other.delay }
+    }
+}
+
 impl PathCost {
     pub fn is_clearly_lower(&self, other: &Self) -> bool {
         self.risk < other.risk || (self.risk == other.risk && is_clearly_lower(self.delay, other.delay))
@@ -112,6 +120,7 @@ pub struct PathModel<'a> {
 struct Hop<'a> {
     name: &'a Name,
     region: Option<&'a Name>,
+    placement: Option<Placement>,
     status: Option<&'a RelayStatus>,
     cost: PathCost,
 }
@@ -144,7 +153,8 @@ impl<'a> PathModel<'a> {
         });
         let cost =
             PathCost { risk: (self.get_risk)(entry, name) + overlap, delay: self.health.estimate_relay_delay(name) };
-        Hop { name, region: self.directory.get_relay_region(name), status, cost }
+        let placement = self.directory.mesh().get_placement(name);
+        Hop { name, region: self.directory.get_relay_region(name), placement, status, cost }
     }
 
     /// Rates `relay` as the start of a path, without the way to it.
@@ -161,20 +171,37 @@ impl<'a> PathModel<'a> {
 
     pub fn rate_path(&self, path: &Path) -> PathCost {
         let hops = path.relays.each_ref().map(|relay| self.create_hop(&path.relays[0], relay));
-        self.rate_hops(hops.each_ref(), &path.connector, path.estimated_rtt)
+        let [entry, middle, last] = &hops;
+        let cost = self.rate_first_link(entry, middle) + self.rate_last_hop(last, &path.connector);
+        self.join_hops(hops.each_ref(), cost, path.estimated_rtt)
     }
 
-    fn rate_hops(&self, hops: [&Hop; 3], connector: &Name, rtt: Duration) -> PathCost {
-        let risk = Risk { shared_entry_count: self.count_shared_entries(hops[0].name), ..Risk::default() };
-        let mut cost = PathCost { risk, delay: rtt };
-        let next_names = [hops[1].name, hops[2].name, connector];
-        for (hop, next) in hops.into_iter().zip(next_names) {
-            cost.risk = cost.risk + hop.cost.risk;
-            cost.delay += hop.cost.delay + self.health.estimate_link_delay(hop.name, next);
-            let placements =
-                self.directory.mesh().get_placement(hop.name).zip(self.directory.mesh().get_placement(next));
-            cost.risk.new_link_count += u8::from(placements.is_some_and(|(first, second)| !first.is_adjacent(&second)));
-        }
+    fn rate_link(&self, first: &Hop, second: &Hop) -> PathCost {
+        let is_new = first.placement.zip(second.placement).is_some_and(|(first, second)| !first.is_adjacent(&second));
+        let has_reports = |hop: &Hop| hop.status.is_some_and(|status| !status.degraded_links.is_empty());
+        let delay = match has_reports(first) || has_reports(second) {
+            true => self.health.estimate_link_delay(first.name, second.name),
+            false => Duration::ZERO,
+        };
+        PathCost { risk: Risk { new_link_count: is_new.into(), ..Risk::default() }, delay }
+    }
+
+    /// Rates the first two relays of a path and their link.
+    fn rate_first_link(&self, entry: &Hop, middle: &Hop) -> PathCost {
+        let mut cost = entry.cost + middle.cost + self.rate_link(entry, middle);
+        cost.risk.shared_entry_count += self.count_shared_entries(entry.name);
+        cost
+    }
+
+    /// Rates the last relay of a path and its link to `connector`.
+    fn rate_last_hop(&self, last: &Hop, connector: &Name) -> PathCost {
+        PathCost { delay: last.cost.delay + self.health.estimate_link_delay(last.name, connector), ..last.cost }
+    }
+
+    /// Adds what depends on both the middle and the last relay to `partial_cost`, the sum of the two ratings above.
+    fn join_hops(&self, hops: [&Hop; 3], partial_cost: PathCost, rtt: Duration) -> PathCost {
+        let mut cost = partial_cost + self.rate_link(hops[1], hops[2]);
+        cost.delay += rtt;
         let is_crossed = |&&region: &&&Name| hops.iter().any(|hop| hop.region == Some(region));
         cost.risk.common_region_count = self.common_regions.iter().filter(is_crossed).count() as u8;
         cost
@@ -197,22 +224,23 @@ impl<'a> PathModel<'a> {
         let lasts: Vec<_> = hops.iter().filter_map(|it| Some((it, get_connector_rtt(&it.0)?))).collect();
         let free_last_count = lasts.iter().filter(|((hop, _), _)| !other_entries.contains(&hop.name)).count();
         let (entry, mut options) = (self.create_hop(entry, entry), Vec::new());
+        // There are hundreds of pairs, so whatever depends on one relay alone is computed before their loop.
+        let count_entries = |hop: &Hop| usize::from(other_entries.contains(&hop.name));
+        let rate_middle = |(middle, _): &(Hop, _)| {
+            let needed_count = (count_entries(middle), free_last_count == 2 && get_connector_rtt(middle).is_some());
+            (self.rate_first_link(&entry, middle), estimate_rtt(&entry, middle), needed_count)
+        };
+        let middles: Vec<_> = hops.iter().map(|it| (it, rate_middle(it))).collect();
         for ((last, last_load), connector_rtt) in lasts {
-            for (middle, middle_load) in hops.iter().filter(|(middle, _)| middle.name != last.name) {
-                let rtt = estimate_rtt(&entry, middle)
-                    + estimate_rtt(middle, last)
-                    + Duration::from_micros(connector_rtt.into());
-                let cost = self.rate_hops([&entry, middle, last], connector, rtt);
-                let needed_count = (
-                    [middle, last].iter().filter(|hop| other_entries.contains(&hop.name)).count(),
-                    free_last_count == 2 && get_connector_rtt(middle).is_some(),
-                );
-                options.push((
-                    cost,
-                    (needed_count, cost.delay + *middle_load + *last_load),
-                    [middle.name, last.name],
-                    rtt,
-                ));
+            let (last_cost, last_count) = (self.rate_last_hop(last, connector), count_entries(last));
+            for &((middle, middle_load), (first_cost, first_rtt, (middle_count, is_needed))) in &middles {
+                if std::ptr::eq(middle, last) {
+                    continue;
+                }
+                let rtt = first_rtt + estimate_rtt(middle, last) + Duration::from_micros(connector_rtt.into());
+                let cost = self.join_hops([&entry, middle, last], first_cost + last_cost, rtt);
+                let rank = ((middle_count + last_count, is_needed), cost.delay + *middle_load + *last_load);
+                options.push((cost, rank, [middle.name, last.name], rtt));
             }
         }
         let lowest = options.iter().map(|(cost, ..)| *cost).min()?;
