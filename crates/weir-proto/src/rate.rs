@@ -41,6 +41,11 @@ impl TokenBucket {
         self.tokens += byte_count as f64;
     }
 
+    /// Forgives the debt beyond `byte_count`.
+    pub fn limit_debt(&mut self, byte_count: f64) {
+        self.tokens = self.tokens.max(-byte_count);
+    }
+
     pub fn clear(&mut self) {
         self.tokens = self.tokens.min(0.0);
     }

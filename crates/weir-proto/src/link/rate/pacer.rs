@@ -5,6 +5,12 @@ use crate::{Instant, TokenBucket, wire::MAX_RECORD_SIZE};
 
 /// A burst is this much of the rate, in whole packets. A wake-up may be twice as late without loss of throughput.
 const BURST_TIME: f64 = 0.001;
+/// A lower rate extends the wait for the next record to at most this many seconds, or to the time of `MAX_TRAIN_SIZE`.
+/// Only a report raises the rate, and only a record brings a report. A long burst that one late report repriced at a
+/// hundredth of its rate would therefore stop the link for a minute.
+const MAX_EXTENDED_WAIT: f64 = 1.0;
+/// The most that a slow link sends at once while no CPU is busy.
+const MAX_TRAIN_SIZE: f64 = 4.0 * PACKET;
 /// The IP, TCP and TLS headers of a record that has a packet to itself.
 const PACKET_OVERHEAD: usize = 1500 - PACKET_SIZE;
 
@@ -45,8 +51,10 @@ impl Pacer {
     }
 
     pub fn set_rate(&mut self, now: Instant, rate: f64, train_length: u8) {
+        let wait = (self.get_ready_time() - now).as_secs_f64();
         (self.rate, self.train_length) = (rate, train_length.into());
         self.bucket.set_rate(now, self.rate, self.get_bucket_size());
+        self.bucket.limit_debt(MAX_TRAIN_SIZE.max(rate * wait.max(MAX_EXTENDED_WAIT)));
     }
 
     /// Lets `byte_count` bytes pass as fast as the bottleneck can carry it, so that a short request does not wait.
@@ -135,5 +143,34 @@ impl Pacer {
 
     pub fn get_ready_time(&self) -> Instant {
         self.bucket.get_ready_time(1)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use proptest::{collection::vec, prelude::*};
+
+    use super::*;
+
+    proptest! {
+        #![proptest_config(crate::create_property_config(200))]
+
+        /// Each step sends what the pacer allows, and a report then sets any rate.
+        #[test]
+        fn no_change_of_rate_stops_a_link_with_long_bursts_for_2_seconds(exponents in vec(0.0..14.0f64, 1..30)) {
+            let (mut pacer, mut now) = (Pacer::new(), Instant::ZERO + Duration::from_secs(1));
+            (0..10).for_each(|_| pacer.coarse_burst.record_report(true, 1e5, 1.0));
+            for exponent in exponents {
+                while let Some((size, _)) = pacer.poll_record(now, false) {
+                    pacer.record_sent(now, size as usize);
+                }
+                pacer.set_rate(now, MIN_RATE * exponent.exp2(), 1);
+                let wait = pacer.get_ready_time() - now;
+                prop_assert!(wait < Duration::from_secs(2), "a wait of {wait:?} at {} bytes/s", pacer.rate());
+                now = now + wait.max(Duration::from_millis(1));
+            }
+        }
     }
 }
