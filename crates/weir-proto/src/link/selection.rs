@@ -92,10 +92,10 @@ impl<T> Circuit<T> {
         class.get_lanes().iter().any(|&lane| self.lanes[lane as usize].has_cells)
     }
 
-    /// `bytes_per_second` is the link's rate, or 0 if that is unknown.
+    /// `bytes_per_second` is a waiting account's share of the link's rate, or 0 if that is unknown.
     fn record_paced_run(&mut self, lane: Lane, cell_count: u16, bytes_per_second: u64) {
         self.recent_cell_count = self.recent_cell_count.saturating_add(cell_count);
-        // On a slow link a cell counts several times, so that the lead is used up in `MAX_LEAD_SECONDS`.
+        // At a small share a cell counts several times, so that the lead is used up in `MAX_LEAD_SECONDS`.
         let weight = (u64::from(BURST_SIZE) * CELL_SIZE as u64).checked_div(bytes_per_second * MAX_LEAD_SECONDS);
         let cell_count = cell_count * weight.unwrap_or(1).clamp(1, QUANTUM.into()) as u16;
         if lane == Lane::Bulk {
@@ -231,11 +231,9 @@ impl<T: Copy> Link<T> {
             share.usages[0].add_cells(class == Class::Paced, run_length);
             writer.commit_cells(RunHeader { is_deferrable, ..header }, run_length);
             if class == Class::Paced {
-                circuit.record_paced_run(
-                    lane,
-                    run_length as u16,
-                    self.bulk.get_estimate(now).delivered_bytes_per_second,
-                );
+                let account_count = self.shares.schedulers[class as usize].len().max(1) as u64;
+                let share_rate = self.bulk.get_estimate(now).delivered_bytes_per_second.div_ceil(account_count);
+                circuit.record_paced_run(lane, run_length as u16, share_rate);
             }
             scheduler.charge_current(run_length, circuit.is_in_burst(class));
         }
