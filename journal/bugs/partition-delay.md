@@ -13,3 +13,6 @@ that relay unreachable, and dialed no further one. A link to the connector's own
 and the session misses its 10 s.
 
 **Test.** `failure::evidence::a_client_dials_the_region_of_its_connectors_only_relay_during_a_partition` in the simulator, and `failure::evidence::known_issues` for the rest.
+
+A further cause showed in seed 2000000000639 after a change of timing. The links of a relay check displaced the client's only link on the connector's side, so it missed
+the connector's return. The links that a check starts from now stay as long as its own.

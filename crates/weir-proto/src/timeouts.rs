@@ -6,6 +6,8 @@ use std::time::Duration;
 pub(crate) const CLIENT_LINK_TIMEOUT: Duration = Duration::from_secs(60);
 /// The same for a link between a relay and a connector. A client's open waits as long for a silent connector.
 pub(crate) const CONNECTOR_LINK_TIMEOUT: Duration = Duration::from_secs(20);
+/// The same between relays. The teardowns confirm the failure, also to an end that does not understand `RelaySilent`.
+pub(crate) const RELAY_LINK_TIMEOUT: Duration = Duration::from_millis(3500);
 /// How long a client waits for one hop, beyond a few round trips of the first link.
 pub(crate) const HOP_TIMEOUT: Duration = Duration::from_secs(3);
 /// A hop refuses a circuit that has waited this long for its handshake, so that the client learns the cause within

@@ -14,7 +14,7 @@ use super::{
 use crate::{
     Instant,
     endpoint::{
-        CircuitKey, SessionKey, Subflow, SubflowState,
+        CircuitKey, SessionKey, Silence, Subflow, SubflowState,
         timeouts::{MAX_DETECTION_DELAY, MAX_MEASURED_SILENCE, MIN_DETECTION_DELAY},
     },
     handshake::CONNECTOR_HOP_INDEX,
@@ -139,13 +139,31 @@ impl Client {
         let Some(link) = self.network.links.get(id) else { return };
         link.log_silence(now);
         let teardown = link.create_teardown(now, Reason::ClientLinkSilent, CloseReason::Silent);
-        link.circuits().collect::<Vec<_>>().into_iter().for_each(|it| self.handle_circuit_silent(now, it, &teardown));
+        let silence = Silence { hop_index: 0, report_at: link.get_report_deadline() };
+        for circuit in link.circuits().collect::<Vec<_>>() {
+            self.handle_circuit_silent(now, circuit, &teardown, Some(silence));
+        }
         self.network.defer_replacement(now);
     }
 
-    fn handle_circuit_silent(&mut self, now: Instant, circuit: CircuitKey, teardown: &Teardown) {
+    pub(super) fn handle_silence_retracted(&mut self, now: Instant, id: LinkId) {
+        let circuits: Vec<_> = self.network.links.get(id).into_iter().flat_map(Link::circuits).collect();
+        circuits.into_iter().for_each(|circuit| self.engine.retract_silence(now, circuit, 0));
+    }
+
+    /// Without `silence`, the streams are reported at once.
+    fn handle_circuit_silent(
+        &mut self,
+        now: Instant,
+        circuit: CircuitKey,
+        teardown: &Teardown,
+        silence: Option<Silence>,
+    ) {
         let Some(key) = self.circuits.get(circuit).map(|state| state.session) else { return };
-        self.engine.report_failure(now, circuit, teardown, MAX_MEASURED_SILENCE);
+        match silence {
+            Some(silence) => self.engine.report_silence(now, circuit, teardown, silence),
+            None => self.engine.report_failure(now, circuit, teardown, MAX_MEASURED_SILENCE),
+        }
         // The answer to the next query says whether other relays have lost this one too.
         self.network.entries.invalidate_statuses(&self.sessions[key].route.site);
         self.prepare_recovery(now, key);
@@ -162,7 +180,8 @@ impl Client {
         if state.is_ready() {
             state.connector_silent_at = Some(now);
             self.record_teardown(now, Some(&path), &cause);
-            self.handle_circuit_silent(now, circuit, &cause);
+            let silence = Silence::from_notice(now, CONNECTOR_HOP_INDEX, silence_ms, &cause);
+            self.handle_circuit_silent(now, circuit, &cause, Some(silence));
             self.engine.probe_subflow(now, circuit);
         } else if self.sessions[state.session].retries.backoff.failure_count() < LAST_RELAY_ATTEMPT_COUNT {
             // Another last relay or a replica may answer at once. After those have failed, a build waits for its timeout.
@@ -170,10 +189,31 @@ impl Client {
         }
     }
 
-    /// Whether the link at either end of the subflow is silent, as far as this client knows.
+    /// The circuit stays until the link between the relays at `hop_index` and before it answers or is closed.
+    fn handle_relay_silent(&mut self, now: Instant, circuit: CircuitKey, hop_index: u8, silence_ms: u16) {
+        let state = &self.circuits[circuit];
+        let (Some(path), Some(link)) = (state.path.clone(), self.network.links.get(state.link)) else { return };
+        let [.., reporter, neighbor] = path.relays.get(..=hop_index.into()).unwrap_or_default() else { return };
+        let cause = Teardown::reported_by(Reason::RelayLinkLost, reporter);
+        let cause = Teardown { neighbor: Some(neighbor.clone()), silence_ms: silence_ms.into(), ..cause };
+        let cause = add_transit_time(link, cause);
+        if !state.is_ready() {
+            return self.handle_circuit_lost(now, circuit, &cause);
+        }
+        self.record_teardown(now, Some(&path), &cause);
+        self.handle_circuit_silent(
+            now,
+            circuit,
+            &cause,
+            Some(Silence::from_notice(now, hop_index, silence_ms, &cause)),
+        );
+    }
+
+    /// Whether a link of the subflow is silent, as far as this client knows.
     pub(super) fn is_subflow_silent(&self, subflow: &Subflow) -> bool {
         let state = &self.circuits[subflow.circuit];
         self.network.is_link_silent(state.link)
+            || subflow.has_suspicion()
             || (subflow.is_suspect() && state.connector_silent_at > Some(subflow.answered_at))
     }
 
@@ -184,11 +224,16 @@ impl Client {
         let move_at = now + self.engine.get_idle_delay(now, key, now);
         match notice {
             Notice::ClientSilent => {
-                let teardown = self.engine.sessions[key].describe_client_silence(now);
-                self.handle_circuit_silent(now, circuit, &teardown);
+                let teardown =
+                    Teardown { reporter: get_relay(0), ..self.engine.sessions[key].describe_client_silence(now) };
+                self.handle_circuit_silent(now, circuit, &teardown, None);
                 self.engine.probe_subflow(now, circuit);
             }
             Notice::ConnectorSilent { silence_ms } => self.handle_connector_silent(now, circuit, silence_ms),
+            Notice::RelaySilent { hop_index, silence_ms } => {
+                self.handle_relay_silent(now, circuit, hop_index, silence_ms)
+            }
+            Notice::SilenceRetracted { hop_index } => self.engine.retract_silence(now, circuit, hop_index.max(1)),
             Notice::KeepWhileSilent => {}
             Notice::Draining { hop_index: CONNECTOR_HOP_INDEX.. } => self.stop_accepting(now, key),
             Notice::Draining { hop_index } => {
@@ -270,7 +315,7 @@ impl Client {
                 return now;
             }
             if now >= report_at {
-                self.handle_circuit_silent(now, circuit, &Teardown::new(Reason::Timeout));
+                self.handle_circuit_silent(now, circuit, &Teardown::new(Reason::Timeout), None);
                 return now;
             }
             next_deadline = next_deadline.min(report_at).min(destroy_at);

@@ -31,7 +31,7 @@ impl Client {
             for id in links.chain(state.watch.subscribed_links.first().copied()) {
                 let interval = match self.network.links.get(id).filter(|_| state.is_quiet) {
                     None => ACTIVE_HEARTBEAT,
-                    Some(link) => link.find_heartbeat_interval(QUIET_DETECTION_TIME).max(ACTIVE_HEARTBEAT),
+                    Some(link) => link.find_heartbeat_interval(now, QUIET_DETECTION_TIME).max(ACTIVE_HEARTBEAT),
                 };
                 intervals.entry(id).and_modify(|lowest| *lowest = interval.min(*lowest));
             }

@@ -441,6 +441,7 @@ impl Node for Client {
         match event {
             LinkEvent::Connected => self.network.handle_entry_connected(now, id),
             LinkEvent::Revived => self.handle_entry_revived(now, id),
+            LinkEvent::SilenceRetracted => self.handle_silence_retracted(now, id),
             LinkEvent::Silent => self.handle_link_silent(now, id),
             LinkEvent::Closed { link, reason, is_remote } => {
                 link.refusal_head.iter().for_each(|head| self.record_refusal_head(head));

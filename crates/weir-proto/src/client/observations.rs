@@ -198,8 +198,10 @@ impl ConnectorWatch {
                 let query_at = (inference.due_at - get_answer_lifetime(network, link, is_shortage))
                     .max(network.check.get_online_time());
                 let queried_at = if is_shortage { reports.get_query_time(link) } else { self.get_query_time(link) };
-                if now < query_at {
-                    next_time = next_time.min(query_at).min(now + MIN_POLL_INTERVAL.max((query_at - now) / 8));
+                // A later answer can move `due_at` a little, which must not make this query too early.
+                let send_at = query_at + CONFIRMATION_MARGIN / 8;
+                if now < send_at {
+                    next_time = next_time.min(send_at).min(now + MIN_POLL_INTERVAL.max((send_at - now) / 8));
                 } else if queried_at < query_at {
                     match is_shortage {
                         true => network.entries.request_directory(link),

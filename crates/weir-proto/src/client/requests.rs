@@ -312,7 +312,10 @@ impl Client {
             let may_resume =
                 |reason| reason == Reason::NetworkUnavailable && session.is_some_and(|it| !it.subflows.is_empty());
             match offline_timeout.filter(|&(_, reason)| stream.phase == Phase::Unsent && !may_resume(reason)) {
-                Some((timeout, reason)) if now - request.created_at >= timeout => {
+                Some((timeout, reason))
+                    if now - request.created_at >= timeout
+                        && (reason != Reason::NetworkUnavailable || self.network.is_offline_for(now, timeout)) =>
+                {
                     self.engine.end_stream(now, key, Outcome::Refused(reason));
                 }
                 _ if now >= due_at => {

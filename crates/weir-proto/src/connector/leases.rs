@@ -103,7 +103,8 @@ impl ConnectorSession {
         let mut parking = self.shared.parking.lock();
         let is_evicted = previous.is_some_and(|(key, _)| parking.remove(key));
         let Some((key, session)) = parked.filter(|_| !is_evicted) else { return };
-        if let Some(outage) = session.outage()
+        // A change of the stream count must not add an old outage to a later one's exemption.
+        if let Some(outage) = session.outage().filter(|_| previous.is_none_or(|(previous_key, _)| previous_key != key))
             && matches!(outage.cause.reason, Reason::ConnectorRestarting | Reason::ConnectorLinkLost)
         {
             parking.record_interruption(outage.failed_at, outage.noticed_at);

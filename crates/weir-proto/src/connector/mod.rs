@@ -62,7 +62,7 @@ use crate::{
     endpoint::CircuitKey,
     handshake_queue::{HandshakeQueue, HandshakeRequest},
     link::{Attachment, CellSource, Connection, Fill, Incoming, LinkEvent, LinkId, LinkTable, Tuning},
-    wire::{CloseReason, CpuLoad, Lane, Notice, Payload, Reason, TRANSFER_HOP_INDEX, Teardown},
+    wire::{CloseReason, CpuLoad, Lane, Payload, Reason, TRANSFER_HOP_INDEX, Teardown},
 };
 
 const HANDSHAKE_COST: Duration = Duration::from_micros(250);
@@ -360,14 +360,14 @@ impl Node for Connector {
             Incoming::Violated { circuit, violation } => {
                 self.destroy_circuit(now, circuit, &self.shared.record_circuit_failure(violation.into()));
             }
-            Incoming::Notice { circuit, notice: Notice::ClientSilent } => {
+            Incoming::Notice { circuit, notice } => {
                 if let Some((handle, key)) = find_session(&self.circuits, circuit) {
-                    self.dispatcher.use_session(handle, |session| session.handle_silent_client(now, key));
+                    self.dispatcher.use_session(handle, |session| session.handle_notice(now, key, notice));
                 }
             }
             Incoming::Welcome { worker_count } => self.handle_welcome(now, link, worker_count),
             Incoming::Gossip(gossip) => self.handle_gossip(now, link, *gossip),
-            Incoming::Notice { .. } | Incoming::Created { .. } | Incoming::Heartbeat(_) | Incoming::Update(_) => {}
+            Incoming::Created { .. } | Incoming::Heartbeat(_) | Incoming::Update(_) => {}
         }
         Ok(())
     }
@@ -380,6 +380,8 @@ impl Node for Connector {
     fn handle_link_event(&mut self, now: Instant, id: LinkId, event: LinkEvent<LinkCircuitKey>) {
         if let LinkEvent::Silent = event {
             self.handle_link_silent(now, id);
+        } else if let (LinkEvent::SilenceRetracted, Some(link)) = (&event, self.links.get(id)) {
+            self.queue_retracted_circuits(now, link.circuits().collect());
         } else if let LinkEvent::Closed { link, reason, is_remote } = event {
             let teardown = link.create_teardown(now, Reason::ConnectorLinkLost, reason);
             let teardown = Teardown { reporter: Some(self.shared.identity.name().clone()), ..teardown };

@@ -27,7 +27,7 @@ impl Connector {
         // A dial would wait in the same queue, and add to it.
         let dial_delay = link.get_queue_delay(now);
         let (name, keys) = (link.peer().name.clone(), link.circuits().collect());
-        self.queue_silent_circuits(now, keys, teardown);
+        self.queue_silent_circuits(now, keys, teardown, link.get_report_deadline());
         let slot =
             self.shared.attachments.lock().release_link(now, (&name, self.worker_index, id), dial_delay, &mut self.rng);
         self.released_links.extend(slot.map(|slot| ReleasedLink { id, slot, released_at: now }));

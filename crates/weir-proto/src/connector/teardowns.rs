@@ -6,11 +6,12 @@ use super::{
 use crate::{
     Instant,
     endpoint::{
-        CircuitKey,
+        CircuitKey, Silence,
         timeouts::{MAX_DETECTION_DELAY, MAX_MEASURED_SILENCE},
     },
+    handshake::CONNECTOR_HOP_INDEX,
     time::to_u32,
-    wire::{Reason, Teardown},
+    wire::{Notice, Reason, Teardown},
 };
 
 /// About half a millisecond of reports. All of a failed relay's circuits at once would hold up the others for 0.1 s.
@@ -21,8 +22,16 @@ pub(super) struct LostCircuits {
     keys: Vec<LinkCircuitKey>,
     teardown: Teardown,
     lost_at: Instant,
-    /// Their link is only silent, and still has them.
-    is_kept: bool,
+    link_state: LostLinkState,
+}
+
+#[derive(Clone, Copy)]
+enum LostLinkState {
+    Closed,
+    /// The link still has the circuits, and has its report deadline at this time.
+    Silent(Instant),
+    /// It has answered before that deadline.
+    Retracted,
 }
 
 impl ConnectorShared {
@@ -37,18 +46,58 @@ impl ConnectorShared {
 
 impl Connector {
     pub(super) fn queue_lost_circuits(&mut self, now: Instant, keys: Vec<LinkCircuitKey>, teardown: Teardown) {
-        self.lost_circuits.push_back(LostCircuits { keys, teardown, lost_at: now, is_kept: false });
+        self.lost_circuits.push_back(LostCircuits { keys, teardown, lost_at: now, link_state: LostLinkState::Closed });
     }
 
-    pub(super) fn queue_silent_circuits(&mut self, now: Instant, keys: Vec<LinkCircuitKey>, teardown: Teardown) {
-        self.lost_circuits.push_back(LostCircuits { keys, teardown, lost_at: now, is_kept: true });
+    pub(super) fn queue_silent_circuits(
+        &mut self,
+        now: Instant,
+        keys: Vec<LinkCircuitKey>,
+        teardown: Teardown,
+        report_at: Instant,
+    ) {
+        self.lost_circuits.push_back(LostCircuits {
+            keys,
+            teardown,
+            lost_at: now,
+            link_state: LostLinkState::Silent(report_at),
+        });
+    }
+
+    /// The retraction takes the same queue as the silence, so that it does not overtake it.
+    pub(super) fn queue_retracted_circuits(&mut self, now: Instant, keys: Vec<LinkCircuitKey>) {
+        let teardown = Teardown::new(Reason::ConnectorLinkLost);
+        self.lost_circuits.push_back(LostCircuits {
+            keys,
+            teardown,
+            lost_at: now,
+            link_state: LostLinkState::Retracted,
+        });
+    }
+
+    fn retract_circuit_silence(&mut self, now: Instant, link_key: LinkCircuitKey) {
+        if let Some((handle, key)) = find_session(&self.circuits, link_key) {
+            self.dispatcher
+                .use_session(handle, |session| session.engine.retract_silence(now, key, CONNECTOR_HOP_INDEX));
+        }
     }
 
     /// The probe is answered if the link revives.
-    fn report_silent_circuit(&mut self, now: Instant, link_key: LinkCircuitKey, teardown: &Teardown) {
+    fn report_silent_circuit(
+        &mut self,
+        now: Instant,
+        link_key: LinkCircuitKey,
+        teardown: &Teardown,
+        report_at: Instant,
+    ) {
         if let Some((handle, key)) = find_session(&self.circuits, link_key) {
             self.dispatcher.use_session(handle, |session| {
-                session.engine.report_failure(now, key, teardown, MAX_MEASURED_SILENCE);
+                session.engine.report_silence(
+                    now,
+                    key,
+                    teardown,
+                    Silence { hop_index: CONNECTOR_HOP_INDEX, report_at },
+                );
                 session.engine.probe_subflow(now, key);
                 session.review_at = now;
             });
@@ -63,8 +112,13 @@ impl Connector {
         {
             let silence_ms = lost.teardown.silence_ms.saturating_add(to_u32((now - lost.lost_at).as_millis()));
             let (teardown, count) = (Teardown { silence_ms, ..lost.teardown.clone() }, lost.keys.len().min(quota));
-            let report = if lost.is_kept { Self::report_silent_circuit } else { Self::destroy_circuit };
-            lost.keys.drain(lost.keys.len() - count..).for_each(|key| report(self, now, key, &teardown));
+            for key in lost.keys.drain(lost.keys.len() - count..) {
+                match lost.link_state {
+                    LostLinkState::Closed => self.destroy_circuit(now, key, &teardown),
+                    LostLinkState::Silent(report_at) => self.report_silent_circuit(now, key, &teardown, report_at),
+                    LostLinkState::Retracted => self.retract_circuit_silence(now, key),
+                }
+            }
             quota -= count;
             if !lost.keys.is_empty() {
                 self.lost_circuits.push_front(lost);
@@ -84,9 +138,37 @@ impl Connector {
 }
 
 impl ConnectorSession {
-    pub(super) fn handle_silent_client(&mut self, now: Instant, circuit: CircuitKey) {
+    pub(super) fn handle_notice(&mut self, now: Instant, circuit: CircuitKey, notice: Notice) {
+        match notice {
+            Notice::ClientSilent => self.handle_silent_client(now, circuit),
+            Notice::RelaySilent { hop_index: hop_index @ 1..CONNECTOR_HOP_INDEX, silence_ms } => {
+                let [reporter, neighbor] = [hop_index, hop_index - 1]
+                    .map(|index| self.engine.sessions.get(self.key)?.find_relay(circuit, index));
+                let cause = Teardown {
+                    reporter,
+                    neighbor,
+                    silence_ms: silence_ms.into(),
+                    ..Teardown::new(Reason::RelayLinkLost)
+                };
+                self.engine.report_silence(
+                    now,
+                    circuit,
+                    &cause,
+                    Silence::from_notice(now, hop_index, silence_ms, &cause),
+                );
+                self.review_at = now;
+            }
+            Notice::SilenceRetracted { hop_index: hop_index @ 1..CONNECTOR_HOP_INDEX } => {
+                self.engine.retract_silence(now, circuit, hop_index);
+            }
+            _ => {}
+        }
+    }
+
+    fn handle_silent_client(&mut self, now: Instant, circuit: CircuitKey) {
         let Some(session) = self.engine.sessions.get(self.key) else { return };
-        self.engine.report_failure(now, circuit, &session.describe_client_silence(now), MAX_MEASURED_SILENCE);
+        let cause = Teardown { reporter: session.find_relay(circuit, 0), ..session.describe_client_silence(now) };
+        self.engine.report_failure(now, circuit, &cause, MAX_MEASURED_SILENCE);
         self.review_at = now;
     }
 

@@ -27,7 +27,7 @@ use weir_directory::Name;
 pub(crate) use self::{
     circuit::Circuit,
     memory::MemoryAccount,
-    session::{MAX_SUBFLOW_COUNT, Session, SessionEvent, SignalHandler, Subflow, SubflowState},
+    session::{MAX_SUBFLOW_COUNT, Session, SessionEvent, SignalHandler, Silence, Subflow, SubflowState},
     stream::{Phase, Stream},
 };
 pub use self::{

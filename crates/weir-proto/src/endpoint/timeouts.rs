@@ -8,10 +8,10 @@ pub(crate) const RESUME_TIMEOUT: Duration = Duration::from_millis(4500);
 pub(crate) const RECONNECT_TIMEOUT: Duration = Duration::from_secs(8);
 /// A killed process closes its sockets only after its memory is freed, which takes this long on a busy host.
 pub(crate) const MIN_DETECTION_DELAY: Duration = Duration::from_millis(400);
-/// Heartbeats find a silent link within this time. A teardown that claims more cannot shorten a lease further.
-pub(crate) const MAX_DETECTION_DELAY: Duration = Duration::from_millis(3200);
+/// Relays close a silent link between them within this time. A teardown that claims more cannot shorten a lease further.
+pub(crate) const MAX_DETECTION_DELAY: Duration = Duration::from_millis(3600);
 /// Behind a long queue, an endpoint notices a silence later than that. Its own measurement counts up to this time.
-pub(crate) const MAX_MEASURED_SILENCE: Duration = Duration::from_millis(4300);
+pub(crate) const MAX_MEASURED_SILENCE: Duration = Duration::from_millis(4400);
 /// A session may be quiet after this long without use. By then an idle heartbeat has checked the links of its standbys.
 pub(crate) const QUIET_DELAY: Duration = Duration::from_secs(28);
 /// Assumed for a relay whose region has not been measured.

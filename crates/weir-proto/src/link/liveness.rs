@@ -5,7 +5,10 @@
 //! has itself been suspended.
 //!
 //! Only a pong dates a failure. Other bytes can come from a slow link's queue, or from a peer that no longer hears. So a
-//! link that survives its silence is also silent [`REPORT_DEADLINE`] after that date, whatever has arrived since.
+//! link is also silent at its report deadline, which counts from that date, whatever has arrived since.
+//!
+//! Before that deadline a silence is only a suspicion: sessions leave the link, and a pong retracts it. See
+//! `journal/report-deadline.md`.
 
 use std::time::Duration;
 
@@ -20,12 +23,25 @@ pub(crate) const SERVER_HEARTBEAT: Duration = Duration::from_millis(500);
 /// Long enough for a lost packet to be retransmitted twice, and short enough to resume a stream within 4 s.
 const MIN_TIMEOUT: Duration = Duration::from_millis(1700);
 const MAX_TIMEOUT: Duration = Duration::from_millis(3000);
-/// The rest of the promised 5 s is for the report's trip to the far end, and for a query that decides on a reset.
+/// A round trip of this length is no failure. The report deadline is this long after the failure and one heartbeat.
+const MAX_ROUND_TRIP: Duration = Duration::from_secs(3);
+/// For a busy link between servers.
+pub(crate) const SERVER_REPORT_DEADLINE: Duration = SERVER_HEARTBEAT.saturating_add(MAX_ROUND_TRIP);
+const _: () = assert!(SERVER_REPORT_DEADLINE.as_millis() == crate::timeouts::RELAY_LINK_TIMEOUT.as_millis());
+/// For a client's link in use. The rest of the promised 5 s is for the report's trip to the far end, and for a query that
+/// decides on a reset.
 pub(crate) const REPORT_DEADLINE: Duration = Duration::from_secs(4);
+/// For a short link with a longer heartbeat.
+pub(crate) const MAX_REPORT_DEADLINE: Duration = Duration::from_millis(4400);
 /// A lowest RTT above this includes a queue through which the link was dialed, and must not postpone a report.
 const MAX_PATH_RTT: Duration = Duration::from_secs(1);
 /// A lease ends this long after its time, counted from the date of the failure, so no date may be earlier than that.
 const MAX_DATING_ERROR: Duration = Duration::from_secs(2);
+/// The longest heartbeat interval that leaves about `MAX_ROUND_TRIP` until the report deadline. A link has at most this one
+/// for `DELAY_MEMORY` after a pong was `MIN_NOTED_DELAY` late.
+const DELAYED_HEARTBEAT: Duration = Duration::from_millis(1500);
+const DELAY_MEMORY: Duration = Duration::from_secs(300);
+const MIN_NOTED_DELAY: Duration = Duration::from_secs(1);
 /// Behind a queue that overflows, TCP can need four retransmissions, each after twice the last one's wait.
 const BACKOFF_FACTOR: u32 = 16;
 const MIN_RTT_WINDOW: Duration = Duration::from_secs(60);
@@ -34,7 +50,7 @@ const REPLY_MARGIN: Duration = Duration::from_millis(300);
 /// A longer heartbeat interval means that no stream depends on the link.
 const MAX_ACTIVE_INTERVAL: Duration = Duration::from_secs(3);
 /// A heartbeat that is later than this means that this process was suspended.
-const MAX_HEARTBEAT_DELAY: Duration = Duration::from_secs(1);
+pub(super) const MAX_HEARTBEAT_DELAY: Duration = Duration::from_secs(1);
 /// Assumed until the first pong.
 const INITIAL_RTT: Duration = Duration::from_millis(200);
 
@@ -73,11 +89,12 @@ impl<T: Copy> Link<T> {
     }
 
     /// Returns the heartbeat interval with which this end finds a silence within `detection_time`.
-    pub fn find_heartbeat_interval(&self, detection_time: Duration) -> Duration {
+    pub fn find_heartbeat_interval(&self, now: Instant, detection_time: Duration) -> Duration {
+        let max_interval = if now < self.liveness.delayed_until { DELAYED_HEARTBEAT } else { MAX_DATING_ERROR };
         // Each change costs a ping, so small changes of the RTT must not cause one.
         let spare_time =
             (detection_time + self.liveness.get_path_rtt() / 2).saturating_sub(self.liveness.get_timeout());
-        (SERVER_HEARTBEAT * spare_time.div_duration_f64(SERVER_HEARTBEAT) as u32).min(MAX_DATING_ERROR)
+        (SERVER_HEARTBEAT * spare_time.div_duration_f64(SERVER_HEARTBEAT) as u32).min(max_interval)
     }
 
     /// Whether the last pong came too late to prevent a silence. The next silence is then probably a queue, to which
@@ -96,6 +113,11 @@ impl<T: Copy> Link<T> {
     pub(super) fn get_pong_delay(&self, since: Instant) -> Option<Duration> {
         let liveness = &self.liveness;
         (liveness.answered_ping_at >= since).then_some(liveness.latest_rtt.saturating_sub(liveness.min_rtt.get()?))
+    }
+
+    /// When the unanswered ping stops being a suspicion, and the link's streams are reported as interrupted.
+    pub fn get_report_deadline(&self) -> Instant {
+        self.liveness.get_report_deadline()
     }
 
     pub fn log_silence(&self, now: Instant) {
@@ -117,13 +139,15 @@ pub(super) struct Liveness {
     pub last_received_at: Instant,
     /// Pings only after an interval without a byte, which halves the heartbeats on a relay's many client links.
     is_passive: bool,
-    /// False for a link that closes when it is silent, since a queue must not close it.
-    has_report_deadline: bool,
-    /// When the last silence ended. That silence has been reported, so the deadline starts again.
+    /// When the last silence ended that had passed its report deadline. The deadline starts again then.
     revived_at: Instant,
+    /// The link has been silent since the last pong.
+    is_suspected: bool,
+    /// A pong has ended that suspicion before the report deadline. The table takes this for its event.
+    pub is_suspicion_retracted: bool,
     /// When the last ping that the peer has answered was sent.
     answered_ping_at: Instant,
-    /// The heartbeat interval when its pong arrived.
+    /// The longest heartbeat interval since its pong arrived.
     answered_interval: Duration,
     unanswered_ping: Option<UnansweredPing>,
     pub is_silent: bool,
@@ -135,6 +159,7 @@ pub(super) struct Liveness {
     /// The queue that a client's other links have met since this one's ping. It lengthens the timeout.
     pub shared_delay: Duration,
     latest_rtt: Duration,
+    delayed_until: Instant,
     pub min_rtt: WindowedMinimum,
 }
 
@@ -142,17 +167,21 @@ pub(super) struct Liveness {
 struct UnansweredPing {
     queued_at: Instant,
     earliest_failure_at: Instant,
+    /// From `earliest_failure_at` to the report deadline.
+    report_delay: Duration,
     is_deferred: bool,
+    close_at: Option<Instant>,
 }
 
 impl Liveness {
-    pub fn new(now: Instant, heartbeat_interval: Duration, is_passive: bool, has_report_deadline: bool) -> Self {
+    pub fn new(now: Instant, heartbeat_interval: Duration, is_passive: bool) -> Self {
         Self {
             heartbeat_interval,
             last_received_at: now,
             is_passive,
-            has_report_deadline,
             revived_at: Instant::ZERO,
+            is_suspected: false,
+            is_suspicion_retracted: false,
             answered_ping_at: now,
             answered_interval: heartbeat_interval,
             unanswered_ping: None,
@@ -162,17 +191,26 @@ impl Liveness {
             margin: Duration::ZERO,
             shared_delay: Duration::ZERO,
             latest_rtt: Duration::ZERO,
+            delayed_until: Instant::ZERO,
             min_rtt: WindowedMinimum::default(),
         }
     }
 
     /// Returns whether the link had been silent.
     pub fn note_received(&mut self, now: Instant) -> bool {
-        self.last_received_at = now;
-        if self.is_silent {
-            self.revived_at = now;
+        if self.is_silent && now >= self.get_report_deadline() {
+            (self.revived_at, self.is_suspected) = (now, false);
         }
+        self.last_received_at = now;
         std::mem::take(&mut self.is_silent)
+    }
+
+    pub fn set_heartbeat_interval(&mut self, interval: Duration) {
+        (self.heartbeat_interval, self.answered_interval) = (interval, self.answered_interval.max(interval));
+    }
+
+    pub fn mark_silent(&mut self) {
+        (self.is_silent, self.is_suspected) = (true, true);
     }
 
     /// A dial takes at least two round trips, and is the only measurement of the path before the first pong.
@@ -180,8 +218,8 @@ impl Liveness {
         self.initial_delay = (dial_time / 2).saturating_sub(INITIAL_RTT).min(MAX_TIMEOUT);
     }
 
-    /// Starts the timeout. The caller queues a ping.
-    pub fn expect_reply(&mut self, now: Instant) {
+    /// Starts the timeout. The caller queues a ping. This process last continued after a stall at `resumed_at`.
+    pub fn expect_reply(&mut self, now: Instant, resumed_at: Instant) {
         let interval = if self.is_passive { self.heartbeat_interval } else { self.answered_interval };
         let was_watched =
             interval <= MAX_ACTIVE_INTERVAL && now - self.last_received_at <= interval + MAX_HEARTBEAT_DELAY;
@@ -192,12 +230,26 @@ impl Liveness {
             (true, false) => self.answered_ping_at + travel_time,
             (true, true) => self.last_received_at - travel_time,
         };
-        self.unanswered_ping.get_or_insert(UnansweredPing { queued_at: now, earliest_failure_at, is_deferred: false });
+        // A passive side's interval is its peer's and one `SERVER_HEARTBEAT`.
+        let ping_interval = if self.is_passive { interval.saturating_sub(SERVER_HEARTBEAT) } else { interval };
+        let max_delay =
+            if was_watched { REPORT_DEADLINE.max(MAX_REPORT_DEADLINE - travel_time) } else { REPORT_DEADLINE };
+        self.unanswered_ping.get_or_insert(UnansweredPing {
+            queued_at: now,
+            earliest_failure_at: earliest_failure_at.max(resumed_at),
+            report_delay: (ping_interval + MAX_ROUND_TRIP).min(max_delay),
+            is_deferred: false,
+            close_at: None,
+        });
     }
 
     pub fn record_rtt(&mut self, now: Instant, sample: Duration) {
+        self.is_suspicion_retracted |= std::mem::take(&mut self.is_suspected) && now < self.get_report_deadline();
         (self.initial_delay, self.shared_delay) = (Duration::ZERO, Duration::ZERO);
         self.min_rtt.update(now, sample, MIN_RTT_WINDOW);
+        if sample >= self.get_path_rtt() + MIN_NOTED_DELAY {
+            self.delayed_until = now + DELAY_MEMORY;
+        }
         (self.answered_ping_at, self.answered_interval, self.unanswered_ping) =
             (now - sample, self.heartbeat_interval, None);
         // A pong that waited out an outage says nothing about the path.
@@ -261,16 +313,15 @@ impl Liveness {
     pub fn get_failure_date(&self) -> Instant {
         let interval = self.answered_interval.min(MAX_DATING_ERROR);
         let excess = (interval + self.get_path_rtt() / 2).saturating_sub(MAX_DATING_ERROR);
-        self.estimate_failure_time()
-            + if self.has_report_deadline && !self.is_passive { excess } else { Duration::ZERO }
+        self.estimate_failure_time() + if self.is_passive { Duration::ZERO } else { excess }
     }
 
     /// When an unanswered ping makes the link silent, whatever other bytes, margins and stalls there have been.
     pub fn get_report_deadline(&self) -> Instant {
-        let Some(ping) = self.unanswered_ping.filter(|_| self.has_report_deadline) else { return Instant::NEVER };
+        let Some(ping) = self.unanswered_ping else { return Instant::NEVER };
         // A passive side pings too rarely for its pongs to date a failure. Its peer has the same deadline, by pongs.
         let heard_at = if self.is_passive { self.last_received_at } else { self.revived_at };
-        ping.earliest_failure_at.max(heard_at) + REPORT_DEADLINE
+        ping.earliest_failure_at.max(heard_at) + ping.report_delay
     }
 
     /// How long after a failure either side declares the link silent, at most.
@@ -285,11 +336,17 @@ impl Liveness {
         is_late && self.unanswered_ping.as_mut().is_some_and(|ping| !std::mem::replace(&mut ping.is_deferred, true))
     }
 
+    /// Returns when a link that is due to close does so. The first call for each ping decides.
+    pub fn defer_close(&mut self, close_at: Instant) -> Instant {
+        self.unanswered_ping.as_mut().map_or(close_at, |ping| *ping.close_at.get_or_insert(close_at))
+    }
+
     /// When a further ping follows the unanswered one. With one ping at a time, two round trips of 2 s in a row would
     /// pass the deadline.
     pub fn get_repeat_time(&self, last_sent_at: Instant) -> Instant {
-        let is_repeated = self.has_report_deadline && !self.is_passive && !self.is_silent && self.is_awaiting_reply();
-        if is_repeated { last_sent_at + self.heartbeat_interval } else { Instant::NEVER }
+        let repeat_at = last_sent_at + self.heartbeat_interval;
+        let is_reported = self.is_silent && repeat_at >= self.get_report_deadline();
+        if self.is_awaiting_reply() && !self.is_passive && !is_reported { repeat_at } else { Instant::NEVER }
     }
 
     /// Whether bytes have arrived within the timeout, so that a silence is probably a queue.

@@ -64,7 +64,7 @@ use self::{
 pub(crate) use self::{
     cell_source::CellSource,
     gossip_buffer::{MEMORY_REFUSAL, SMALL_GOSSIP_SIZE},
-    liveness::{REPORT_DEADLINE, SERVER_HEARTBEAT},
+    liveness::{MAX_REPORT_DEADLINE, REPORT_DEADLINE, SERVER_HEARTBEAT, SERVER_REPORT_DEADLINE},
     outgoing_gossip::{EncodedUpdate, OutgoingGossip},
     update_transfer::MIN_UPDATE_WINDOW,
 };
@@ -344,7 +344,7 @@ impl<T: Copy> Link<T> {
             bulk_limit: BulkLimit::None,
             bulk: BulkTransport::new(options.tuning.pacing),
             segment_loss: SegmentLoss::default(),
-            liveness: Liveness::new(now, options.heartbeat_interval, is_client_link, !options.silence_grace.is_zero()),
+            liveness: Liveness::new(now, options.heartbeat_interval, is_client_link),
             peer_heartbeat_interval: Duration::ZERO,
             pings: PingTracker::default(),
             control: PendingControl::default(),
@@ -620,5 +620,7 @@ fn get_notice_bit(notice: Notice) -> u16 {
         Notice::Overloaded { hop_index } => 32 << hop_index.min(2),
         Notice::KeepWhileSilent => 1 << 8,
         Notice::ConnectorSilent { .. } => 1 << 9,
+        Notice::RelaySilent { hop_index, .. } => 1 << (9 + hop_index.clamp(1, 2)),
+        Notice::SilenceRetracted { hop_index } => 1 << (11 + hop_index.clamp(1, 3)),
     }
 }

@@ -45,6 +45,11 @@ impl PingTracker {
         now - self.last_sent_at >= if has_cells { REFRESH_INTERVAL } else { IDLE_REFRESH_INTERVAL }
     }
 
+    /// Whether a ping that was sent after `time` is unanswered.
+    pub fn has_outstanding_since(&self, time: Instant) -> bool {
+        self.outstanding.back().is_some_and(|&sent_at| sent_at > time)
+    }
+
     pub fn record_ping(&mut self, now: Instant) {
         // A peer answers its newest ping, so that one and the oldest ones are kept.
         self.outstanding.truncate(MAX_OUTSTANDING_COUNT);

@@ -293,6 +293,7 @@ impl Node for Relay {
     fn handle_link_event(&mut self, now: Instant, id: LinkId, event: LinkEvent<CircuitSide>) {
         match event {
             LinkEvent::Connected | LinkEvent::Revived => {}
+            LinkEvent::SilenceRetracted => self.retract_silence(id),
             LinkEvent::Silent => self.handle_link_silent(now, id),
             LinkEvent::Closed { link, reason, is_remote } => {
                 let teardown = self.handle_link_closed(now, id, &link, reason, is_remote);

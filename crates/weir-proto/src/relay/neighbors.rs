@@ -18,7 +18,7 @@ use crate::{
         credit::{CreditPolicy, FLOOR_COST},
     },
     time::Backoff,
-    timeouts::CONNECTOR_LINK_TIMEOUT,
+    timeouts::{CONNECTOR_LINK_TIMEOUT, RELAY_LINK_TIMEOUT},
     wire::{AccountId, CloseReason, Gossip, Purpose, Reason, Teardown},
 };
 
@@ -213,7 +213,7 @@ impl Relay {
             silence_grace: match role {
                 Role::Client => config.client_link_timeout,
                 Role::Connector => CONNECTOR_LINK_TIMEOUT,
-                Role::Relay => Duration::ZERO,
+                Role::Relay => RELAY_LINK_TIMEOUT,
             },
             max_gossip_size: if is_client { Gossip::MAX_QUERY_SIZE } else { MAX_GOSSIP_SIZE },
             tuning: config.tuning,
@@ -333,6 +333,16 @@ impl Relay {
             {
                 *neighbor = Neighbor { link: Some(id), ..Neighbor::default() };
             }
+        }
+    }
+
+    /// Link `id` has answered after a silence, so a dial that was to replace it would only leave a second link.
+    pub(super) fn cancel_replacement(&mut self, id: LinkId) {
+        let Some(link) = self.links.get(id).filter(|link| link.is_welcomed()) else { return };
+        let Some(neighbor) = self.neighbors.get_mut(&link.peer().name).filter(|it| it.is_down) else { return };
+        let dial = std::mem::replace(neighbor, Neighbor { link: Some(id), ..Neighbor::default() }).link;
+        if let Some(dial) = dial.filter(|&dial| self.links.get(dial).is_some_and(|it| !it.is_welcomed())) {
+            self.links.close(dial, CloseReason::Idle);
         }
     }
 

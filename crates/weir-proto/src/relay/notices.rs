@@ -1,4 +1,4 @@
-//! Passes notices on, and tells the ends of a circuit that an endpoint's link is silent.
+//! Passes notices on, and tells the ends of a circuit that one of its links is silent.
 
 use weir_directory::Role;
 
@@ -32,34 +32,66 @@ impl Relay {
     }
 
     pub(super) fn handle_link_silent(&mut self, now: Instant, id: LinkId) {
-        match self.links.get(id).map(|link| link.peer().role) {
-            Some(Role::Connector) => self.report_silent_connector(now, id),
-            _ => self.report_silent_client(now, id),
+        match self.links.get(id).map(|link| (link.peer().role, link.is_welcomed())) {
+            Some((Role::Client, _)) => self.report_silent_client(now, id),
+            Some((Role::Relay, false)) => self.links.close(id, CloseReason::Silent),
+            _ => self.report_silent_server(now, id),
         }
     }
 
     /// The circuits stay, in case the link revives. Those whose client could not be told are destroyed, which tells it.
-    fn report_silent_connector(&mut self, now: Instant, id: LinkId) {
+    fn report_silent_server(&mut self, now: Instant, id: LinkId) {
         let Some(link) = self.links.get(id) else { return };
         link.log_silence(now);
-        let teardown = link.create_teardown(now, Reason::ConnectorLinkLost, CloseReason::Silent);
+        let is_connector = link.peer().role == Role::Connector;
+        let reason = if is_connector { Reason::ConnectorLinkLost } else { Reason::RelayLinkLost };
+        let teardown = link.create_teardown(now, reason, CloseReason::Silent);
         let teardown = Teardown { reporter: Some(self.shared.name.clone()), ..teardown };
-        let notice = Notice::ConnectorSilent { silence_ms: teardown.silence_ms.try_into().unwrap_or(u16::MAX) };
-        let (keys, departure): (Vec<_>, _) =
-            (link.circuits().map(|side| side.key).collect(), Departure::new(now, link, CloseReason::Silent, false));
+        let silence_ms = teardown.silence_ms.try_into().unwrap_or(u16::MAX);
+        let (sides, departure): (Vec<_>, _) =
+            (link.circuits().collect(), Departure::new(now, link, CloseReason::Silent, false));
         self.replace_neighbor_link(now, id, departure);
-        for key in keys {
-            match self.circuits.get(key).filter(|circuit| circuit.is_kept_while_silent) {
-                Some(circuit) => self.links.send_notice(circuit.previous, notice),
-                None => self.destroy_circuit(key, &teardown),
+        let create_notice = |hop_index| match is_connector {
+            true => Notice::ConnectorSilent { silence_ms },
+            false => Notice::RelaySilent { hop_index, silence_ms },
+        };
+        for side in sides {
+            if !self.send_link_notice(side, create_notice) {
+                self.destroy_circuit(side.key, &teardown);
             }
         }
     }
 
-    /// Tells both ends of each circuit that the client's link is silent. The circuits stay, in case it revives.
+    pub(super) fn retract_silence(&mut self, id: LinkId) {
+        let Some(link) = self.links.get(id).filter(|link| link.peer().role != Role::Client) else { return };
+        for side in link.circuits().collect::<Vec<_>>() {
+            self.send_link_notice(side, |hop_index| Notice::SilenceRetracted { hop_index });
+        }
+        self.cancel_replacement(id);
+    }
+
+    /// Sends a notice about the link at `side` away from it. `create_notice` gets the hop index of that link's node that is
+    /// farther from the client. Returns `false` if the client may not understand it.
+    fn send_link_notice(
+        &mut self,
+        CircuitSide { key, side }: CircuitSide,
+        create_notice: impl Fn(u8) -> Notice,
+    ) -> bool {
+        let Some(circuit) = self.circuits.get(key).filter(|circuit| circuit.is_kept_while_silent) else { return false };
+        if let Some(attachment) = circuit.get_attachment(side.opposite()) {
+            self.links.send_notice(attachment, create_notice(circuit.hop_index + u8::from(side != Side::Previous)));
+        }
+        true
+    }
+
+    /// Tells both ends of each circuit that the client's link is silent, once its report deadline has passed. The circuits
+    /// stay, in case it revives.
     pub(super) fn report_silent_client(&mut self, now: Instant, id: LinkId) {
-        let sides = self.links.get(id).filter(|link| link.is_silent()).into_iter().flat_map(|link| link.circuits());
-        let keys: Vec<_> = sides.map(|side| side.key).collect();
+        let Some(link) = self.links.get(id).filter(|link| link.is_silent()) else { return };
+        if now < link.get_report_deadline() {
+            return self.unreported_silent_links.push(id);
+        }
+        let keys: Vec<_> = link.circuits().map(|side| side.key).collect();
         // If a next hop is late too, this relay may be the one that is cut off, and the ends must not wait for roaming.
         let mut next_links = keys.iter().filter_map(|&key| self.links.get(self.circuits.get(key)?.next?.link));
         if next_links.any(|link| link.is_overdue(now)) {

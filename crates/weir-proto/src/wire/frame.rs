@@ -75,11 +75,20 @@ pub enum Notice {
     Overloaded {
         hop_index: u8,
     },
-    /// From the client. If it reaches the last relay, every hop before that one understands `ConnectorSilent`.
+    /// From the client. If it reaches the last relay, every hop before that one understands the notices below.
     KeepWhileSilent,
     /// From the last relay: its link to the connector has been silent for `silence_ms`.
     ConnectorSilent {
         silence_ms: u16,
+    },
+    /// To both ends: the link between the relay at this hop index and the one before it has been silent for `silence_ms`.
+    RelaySilent {
+        hop_index: u8,
+        silence_ms: u16,
+    },
+    /// The silent link to the node at this hop index has answered a ping before its report deadline.
+    SilenceRetracted {
+        hop_index: u8,
     },
 }
 

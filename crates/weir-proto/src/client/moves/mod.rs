@@ -128,7 +128,7 @@ impl Client {
                 }
                 self.circuits.get_mut(circuit).into_iter().for_each(|state| state.history.record_stall(now));
             }
-            SessionEvent::Sample(..) | SessionEvent::Recovered => {}
+            SessionEvent::Sample(..) | SessionEvent::Recovered | SessionEvent::Reported => {}
         }
         self.wake_session(key, now);
     }

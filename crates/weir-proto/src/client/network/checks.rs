@@ -76,6 +76,8 @@ impl Network {
         for id in self.select_heard_links(now).map(|(id, _)| id).collect::<Vec<_>>() {
             let delay = self.links.get(id).and_then(|link| link.get_excess_delay(now));
             self.check.record_excess_delay(now, delay.unwrap_or_default());
+            // Behind a partition, the check's links would replace this one, and the client would only change sides.
+            self.entries.find_mut(id).into_iter().for_each(|entry| entry.is_checking = true);
         }
         while now >= self.attempts.get_ready_time(now, priority)
             && let Some(name) = self.check.select_relay(now, failed_at, suspects, &mut self.rng)

@@ -155,4 +155,11 @@ impl Network {
             Some(error) => (Duration::ZERO, Reason::Refused(error)),
         })
     }
+
+    /// Whether no link has delivered a byte for `duration`, and no queue explains that. Behind a queue of seconds, all
+    /// links are silent at times.
+    pub(in crate::client) fn is_offline_for(&self, now: Instant, duration: Duration) -> bool {
+        let mut links = self.links.iter().map(|(_, link)| link).filter(|link| link.is_welcomed());
+        links.all(|link| now - link.last_received_at() >= duration) && self.get_overload_start(now).is_none()
+    }
 }

@@ -9,16 +9,20 @@ mod tests;
 
 use std::time::Duration;
 
-use super::{Session, SessionEvent, Subflow, SubflowState, lifecycle::Outage};
+use weir_directory::Name;
+
+use super::{
+    MAX_SUBFLOW_COUNT, Session, SessionEvent, Silence, Subflow, SubflowState, lifecycle::Outage, suspicion::Suspicion,
+};
 use crate::{
     Instant,
     endpoint::{
         CircuitKey, Engine, SessionKey,
-        timeouts::{MAX_DETECTION_DELAY, MIN_DETECTION_DELAY, QUIET_DELAY, RESUME_TIMEOUT},
+        timeouts::{MAX_MEASURED_SILENCE, MIN_DETECTION_DELAY, QUIET_DELAY, RESUME_TIMEOUT},
     },
-    link::REPORT_DEADLINE,
+    link::{MAX_REPORT_DEADLINE, REPORT_DEADLINE},
     time::to_u32,
-    wire::{Break, Lease, Reason, Signal, Teardown},
+    wire::{Break, Lease, Reason, Routing, Signal, Teardown},
 };
 
 /// Idle sessions exchange their `Break`s within this time. All at once, those of a failed relay would queue ahead of
@@ -28,13 +32,34 @@ pub(crate) const IDLE_SPREAD: Duration = Duration::from_millis(900);
 const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl Session {
-    /// Returns the cause for a `Notice::ClientSilent`. The entry relay's heartbeat takes longer on a long path, and
-    /// until the report deadline for a quiet session.
+    /// Returns the cause for a `Notice::ClientSilent`. The entry relay sends it at the link's report deadline, which is later
+    /// for a quiet session.
     pub fn describe_client_silence(&self, now: Instant) -> Teardown {
-        let silence = MAX_DETECTION_DELAY + self.rtt() + self.get_margin();
+        let silence = REPORT_DEADLINE + self.rtt() + self.get_margin();
         let may_be_quiet = self.lease != Lease::MIN && !self.is_in_use(now - silence - QUIET_DELAY);
-        let silence = if may_be_quiet { silence.max(REPORT_DEADLINE) } else { silence };
+        let silence = if may_be_quiet {
+            REPORT_DEADLINE.max(MAX_REPORT_DEADLINE - self.rtt().min(REPORT_DEADLINE) / 2)
+        } else {
+            silence
+        };
         Teardown { silence_ms: to_u32(silence.as_millis()), ..Teardown::new(Reason::ClientLinkSilent) }
+    }
+
+    /// Connector only: returns the relay at `hop_index` of `circuit`. The client names those of its preferred subflow.
+    pub fn find_relay(&self, circuit: CircuitKey, hop_index: u8) -> Option<Name> {
+        let is_preferred = self.find_subflow(circuit).is_some_and(|it| self.routing.order.first() == Some(&it.id));
+        self.routing.relays.get(usize::from(hop_index)).filter(|_| is_preferred).cloned()
+    }
+
+    /// Connector only: follows the client's order of subflows.
+    pub(super) fn adopt_routing(&mut self, now: Instant, routing: Routing) {
+        let left_id = self.routing.order.first().copied().filter(|id| routing.order.first() != Some(id));
+        if let Some(left) = self.subflows.iter_mut().find(|it| Some(it.id) == left_id && !it.is_reported) {
+            left.unreleased = Some((now, self.next_stream_index));
+        }
+        self.routing = routing;
+        self.routing.copy_delays_ms.truncate(MAX_SUBFLOW_COUNT);
+        self.sort_subflows();
     }
 
     /// Both ends have left the subflow of `circuit` while it worked, so its loss no longer interrupts a stream.
@@ -55,7 +80,15 @@ impl Engine {
         max_silence: Duration,
     ) {
         if let Some(key) = self.circuits.get(circuit).and_then(|circuit| circuit.session) {
-            self.report_subflow_failure(now, key, circuit, cause, max_silence);
+            self.report_subflow_failure(now, key, circuit, (cause, None), max_silence);
+        }
+    }
+
+    /// Like [`Self::report_failure`], for a link that may still answer. The streams' report waits until its deadline.
+    pub(crate) fn report_silence(&mut self, now: Instant, circuit: CircuitKey, cause: &Teardown, silence: Silence) {
+        if let Some(key) = self.circuits.get(circuit).and_then(|circuit| circuit.session) {
+            self.report_subflow_failure(now, key, circuit, (cause, Some(silence)), MAX_MEASURED_SILENCE);
+            self.schedule_session(now, key);
         }
     }
 
@@ -64,7 +97,7 @@ impl Engine {
         now: Instant,
         key: SessionKey,
         circuit: CircuitKey,
-        cause: &Teardown,
+        (cause, silence): (&Teardown, Option<Silence>),
         max_silence: Duration,
     ) {
         let session = &mut self.sessions[key];
@@ -72,8 +105,21 @@ impl Engine {
         // The client has left the subflow, and its `Routing` waits in another one's queue. If that was a break, it says so.
         let has_alternative = session.subflows.iter().any(|it| it.circuit != circuit && !it.is_reported);
         if !self.is_client && cause.reason == Reason::Finished && has_alternative {
+            session.subflows[index].suspicion = None;
             return;
         }
+        // The client may have moved to a subflow that has failed here and works again. If none answers, parking reports it.
+        let is_finished_beside_another =
+            !self.is_client && cause.reason == Reason::Finished && session.subflows.len() > 1;
+        let (subflow, silence) = (&mut session.subflows[index], silence.filter(|it| now < it.report_at));
+        match (silence, &mut subflow.suspicion) {
+            (Some(silence), Some(suspicion)) => suspicion.add_silence(silence),
+            (Some(silence), None) if !subflow.is_reported => {
+                subflow.suspicion = Some(Box::new(Suspicion::new(silence, cause)));
+            }
+            _ => self.confirm_suspicion(now, key, index, Some(cause)),
+        }
+        let session = &mut self.sessions[key];
         let is_carrier = session.subflows[..index].iter().all(Subflow::is_reported);
         let subflow = &mut session.subflows[index];
         // A degraded link can fail long after the streams have moved off it. Withheld or altered cells are always reported.
@@ -81,8 +127,16 @@ impl Engine {
             cause.reason,
             Reason::RelayLinkLost | Reason::ConnectorLinkLost | Reason::ClientLinkLost | Reason::ClientLinkSilent
         );
-        let is_break = |&(left_at, _): &(Instant, u64)| !is_link_failure || now - left_at <= REPORT_TIMEOUT;
-        let (id, left) = (subflow.id, subflow.unreleased.take().filter(is_break));
+        // A connector learns of planned moves too. It reports only a server's silence that began before the move, so that
+        // its report does not depend on a `Break` that crosses the client's queue.
+        let is_server_silence =
+            is_link_failure && cause.reason != Reason::ClientLinkSilent && !cause.silence().is_zero();
+        let is_break = |&(left_at, _): &(Instant, u64)| match self.is_client {
+            true => !is_link_failure || now - left_at <= REPORT_TIMEOUT,
+            false => is_server_silence && now - cause.silence() <= left_at,
+        };
+        let (id, left) = (subflow.id, subflow.unreleased.filter(is_break));
+        subflow.unreleased.take_if(|_| subflow.suspicion.is_none());
         if !subflow.is_suspect() {
             subflow.mark_suspect(now);
         }
@@ -95,6 +149,7 @@ impl Engine {
         let stream_limit = match left {
             _ if is_carrier => session.next_stream_index,
             Some((_, stream_limit)) => stream_limit,
+            None if silence.is_some() => return,
             None => return self.announce_standby_loss(now, key, id, cause),
         };
         if session.streams.is_empty() && !session.has_undelivered_data() && session.subflows.len() > 1 {
@@ -112,7 +167,10 @@ impl Engine {
             let answered_at = session.subflows.iter().map(|it| it.answered_at).max().unwrap_or_default();
             session.state.start_outage(Outage { cause: cause.clone(), failed_at, noticed_at, answered_at });
         }
-        if !is_reported && !session.streams.is_empty() {
+        if let Some(suspicion) = session.subflows[index].suspicion.as_mut().filter(|_| !is_reported) {
+            suspicion.stream_limit = Some(stream_limit);
+            suspicion.outage_break_number = (!has_path).then_some(session.last_break.0);
+        } else if !is_reported && !is_finished_beside_another && !session.streams.is_empty() {
             self.announce_break(now, key, Some(id), stream_limit, cause);
         }
         self.schedule_flush(now, key, failed_at);
@@ -176,6 +234,9 @@ impl Engine {
         let (number, reported_limit) = session.last_break;
         if let Some(subflow) = session.subflows.iter_mut().find(|subflow| subflow.id == report.subflow) {
             subflow.is_reported = true;
+            // The far end has reported the same failure, for the same streams.
+            let is_covered = |it: &mut Box<Suspicion>| it.stream_limit.is_none_or(|limit| limit <= report.stream_limit);
+            subflow.suspicion.take_if(|it| is_covered(it) && (report.number > number || it.stream_limit.is_none()));
             if !subflow.is_awaiting_reply() {
                 subflow.due_progress = Some(true);
             }
@@ -231,9 +292,11 @@ impl Engine {
         }
     }
 
-    /// Takes the subflow of `circuit` out of its session, without a report.
+    /// Takes the subflow of `circuit` out of its session. It can no longer answer, so a deferred report is due.
     pub(in crate::endpoint) fn remove_subflow(&mut self, now: Instant, key: SessionKey, circuit: CircuitKey) {
-        let Some(session) = self.sessions.get_mut(key) else { return };
+        let Some(session) = self.sessions.get(key) else { return };
+        session.find_index(circuit).into_iter().for_each(|index| self.confirm_suspicion(now, key, index, None));
+        let session = &mut self.sessions[key];
         if session.find_index(circuit) == Some(0) {
             (session.is_peer_hedging, session.has_hedge_won) = (false, false);
         }

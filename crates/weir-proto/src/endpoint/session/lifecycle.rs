@@ -32,7 +32,7 @@ pub(crate) enum SessionState {
     /// No circuit has joined yet.
     Connecting,
     Active,
-    /// The streams have been reported as interrupted.
+    /// The streams have been reported as interrupted, or will be unless a silent link answers.
     Interrupted(Outage),
     /// The outage has outlasted a failover. A connector runs no timer for the streams, and their buffers do not grow.
     Parked(Outage),
@@ -142,6 +142,11 @@ impl Engine {
             session.get_stream_lease(&self.streams[stream]).map(|lease| (get_reset(lease), stream))
         });
         let (due, pending): (Vec<_>, Vec<_>) = resets.partition(|&((reset_at, _), _)| now >= reset_at);
+        // A report precedes a reset, and names the failure.
+        if !due.is_empty() || now >= failed_at + RESUME_TIMEOUT && !session.is_parked() {
+            self.confirm_suspicions(now, key, Instant::NEVER);
+        }
+        let session = &self.sessions[key];
         let review_at = match (pending.iter().map(|&((reset_at, _), _)| reset_at).min(), due.first()) {
             (Some(reset_at), _) => reset_at,
             (None, Some(&((_, reason), _))) => return Err(reason),
@@ -164,16 +169,17 @@ impl Engine {
             let (streams, stream_limit) = (self.get_stream_keys(key), self.sessions[key].next_stream_index);
             streams.iter().for_each(|&stream| self.streams[stream].memory.finish_transfer());
             // A stream may have opened since the report, and the loss of a subflow that was reported before has none.
-            if streams
-                .iter()
-                .map(|&it| &self.streams[it])
-                .any(|it| it.phase == Phase::Open && it.interruption.is_none())
-            {
+            if self.has_unreported_stream(key) {
                 self.announce_break(now, key, None, stream_limit, &cause);
                 self.schedule_flush(now, key, failed_at);
             }
         }
         Ok(review_at)
+    }
+
+    fn has_unreported_stream(&self, key: SessionKey) -> bool {
+        let mut streams = self.sessions[key].streams.values().map(|&stream| &self.streams[stream]);
+        streams.any(|stream| stream.phase == Phase::Open && stream.interruption.is_none())
     }
 
     /// Returns the time until the stream's lease ends, or the whole lease while its session works.

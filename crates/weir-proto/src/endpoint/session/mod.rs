@@ -15,6 +15,7 @@ mod receive;
 mod sample;
 mod stall;
 mod subflow;
+mod suspicion;
 mod throughput;
 mod timers;
 mod transmit;
@@ -42,6 +43,7 @@ use self::{
 pub(crate) use self::{
     receive::SignalHandler,
     subflow::{Subflow, SubflowState},
+    suspicion::Silence,
 };
 use super::{CircuitKey, Engine, MemoryAccount, Phase, SessionKey, StreamEvent, StreamId, StreamKey, memory::Holding};
 use crate::{
@@ -80,6 +82,8 @@ pub(crate) enum SessionEvent {
     },
     /// The outage has ended, or a suspect subflow has answered.
     Recovered,
+    /// A deferred break has been reported, so its subflow may be removed.
+    Reported,
 }
 
 #[derive(Debug, Default)]

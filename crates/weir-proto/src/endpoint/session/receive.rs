@@ -200,9 +200,7 @@ impl Engine {
             Signal::Routing(routing)
                 if !self.is_client && routing.order.len() <= MAX_SUBFLOW_COUNT && routing.relays.len() <= 3 =>
             {
-                session.routing = *routing;
-                session.routing.copy_delays_ms.truncate(MAX_SUBFLOW_COUNT);
-                session.sort_subflows();
+                session.adopt_routing(now, *routing);
             }
             Signal::Stalled { subflow, lane, offset, is_repeated } if self.is_client => {
                 // Behind a full queue, the data arrives before this signal does.

@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use super::path_load::PathLoad;
+use super::{path_load::PathLoad, suspicion::Suspicion};
 use crate::{
     Instant,
     endpoint::{CircuitKey, snapshot::SubflowSnapshot},
@@ -71,8 +71,9 @@ pub(crate) struct Subflow {
     received_count: u64,
     /// When the first `Progress` arrived that this end has not acknowledged.
     unacknowledged_since: Option<Instant>,
-    /// A break of this subflow has been reported, and it has not answered since.
+    /// This subflow has failed, and has not answered since. With a `suspicion`, the report of its break is deferred.
     pub(super) is_reported: bool,
+    pub(super) suspicion: Option<Box<Suspicion>>,
     pub(super) is_reply_awaited: bool,
     /// The link may pull an interactive body.
     pub(super) is_due: bool,
@@ -105,6 +106,7 @@ impl Subflow {
             received_count: 0,
             unacknowledged_since: None,
             is_reported: false,
+            suspicion: None,
             is_reply_awaited: false,
             is_due: false,
             reply_at: Instant::NEVER,
@@ -145,7 +147,7 @@ impl Subflow {
     }
 
     pub fn is_released(&self) -> bool {
-        self.unreleased.is_none()
+        self.unreleased.is_none() && self.suspicion.as_ref().is_none_or(|it| it.stream_limit.is_none())
     }
 
     pub fn rtt(&self) -> Duration {
@@ -258,6 +260,7 @@ impl Subflow {
         (self.answered_count, self.answered_at) = (self.answered_count + count, newest.sent_at);
         // An answer that has waited out the failure in a socket does not show that the circuit has survived it.
         self.is_reported &= matches!(self.state, SubflowState::Suspect(noticed_at) if newest.sent_at < noticed_at);
+        self.suspicion.take_if(|_| !self.is_reported);
         // Without a later answer, the next failure would count as the one that has been reported.
         if self.is_reported && !self.is_awaiting_reply() {
             self.due_progress = Some(true);

@@ -87,6 +87,7 @@ impl Session {
             it.get_suspect_time(self.get_margin())
                 .max(overload_end)
                 .min(it.get_probe_time())
+                .min(it.get_report_time())
                 .min(it.padding_at)
                 .min(it.reply_at)
                 .min(it.copy_at)
@@ -169,6 +170,7 @@ impl Engine {
         if now >= self.sessions[key].interactive_allowance.release_at {
             self.release_batch(now, key, 0);
         }
+        self.confirm_suspicions(now, key, now);
         let session = &mut self.sessions[key];
         let (overload_end, margin) = (session.get_overload_end(), session.get_margin());
         for index in 0..session.subflows.len() {

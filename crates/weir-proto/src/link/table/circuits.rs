@@ -101,7 +101,9 @@ impl<T: Copy> LinkTable<T> {
         link.circuit_control.push_back((slot, CircuitControl::Notice(notice)));
         link.control.circuit_frames = true;
         match (link.peer.role, notice) {
-            (Role::Client, Notice::ConnectorSilent { .. }) => self.pending_teardowns.push_back(id),
+            (Role::Client, Notice::ConnectorSilent { .. } | Notice::RelaySilent { .. }) => {
+                self.pending_teardowns.push_back(id)
+            }
             _ => _ = self.update_link(id, |_| {}),
         }
     }

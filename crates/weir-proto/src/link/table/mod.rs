@@ -96,6 +96,8 @@ pub enum LinkEvent<T> {
     /// Only for a link with a silence grace period. Others close at once.
     Silent,
     Revived,
+    /// A pong has followed `Silent` before the report deadline.
+    SilenceRetracted,
     /// The node must end the circuits that `link` still lists.
     Closed {
         link: Box<Link<T>>,
@@ -110,6 +112,9 @@ impl<T: Copy> Link<T> {
         let silence = match close_reason {
             CloseReason::Silent if self.is_silent() => now - self.liveness.get_failure_date(),
             // In a one-way cut only the peer hears the silence.
+            CloseReason::Silent if self.is_overdue(now) => {
+                self.liveness.estimate_detection_delay().max(now - self.liveness.get_failure_date())
+            }
             CloseReason::Silent => self.liveness.estimate_detection_delay(),
             // A socket can fail just before the heartbeat would have.
             CloseReason::ConnectionLost if self.is_connected() && self.is_overdue(now) => {
@@ -135,6 +140,8 @@ pub struct LinkTable<T> {
     timers: TimerQueue<LinkId>,
     deferrals: TimerQueue<LinkId>,
     silence_suppressed_until: Instant,
+    /// When this process last continued after a stall in which it has missed a heartbeat.
+    resumed_at: Instant,
     cpu: CpuMonitor,
     turns: TurnQueue,
     timers_handled_at: Instant,
@@ -170,6 +177,7 @@ impl<T: Copy> LinkTable<T> {
             timers: TimerQueue::default(),
             deferrals: TimerQueue::default(),
             silence_suppressed_until: Instant::ZERO,
+            resumed_at: Instant::ZERO,
             cpu: CpuMonitor::default(),
             turns: TurnQueue::default(),
             timers_handled_at: Instant::ZERO,
@@ -231,7 +239,7 @@ impl<T: Copy> LinkTable<T> {
                     link.liveness.record_dial_time(now - link.created_at());
                 }
                 link.liveness.note_received(now);
-                link.liveness.expect_reply(now);
+                link.liveness.expect_reply(now, now);
                 link.control.ping = true;
                 link.control.link_credit |= link.receiver.refill(now, link.liveness.rtt());
             }
@@ -366,7 +374,7 @@ impl<T: Copy> LinkTable<T> {
         let has_changed = self.links.get(id).is_some_and(|link| link.liveness.heartbeat_interval != interval);
         if has_changed {
             self.update_link(id, |link| {
-                link.liveness.heartbeat_interval = interval;
+                link.liveness.set_heartbeat_interval(interval);
                 link.control.ping |= is_announced;
             });
         }
@@ -376,8 +384,9 @@ impl<T: Copy> LinkTable<T> {
     /// Pings now, so that the link is known to be alive or silent within one timeout.
     pub(crate) fn check_liveness(&mut self, now: Instant, id: LinkId) {
         if self.links.get(id).is_some_and(|link| link.is_connected && !link.liveness.is_awaiting_reply()) {
+            let resumed_at = self.resumed_at;
             self.update_link(id, |link| {
-                link.liveness.expect_reply(now);
+                link.liveness.expect_reply(now, resumed_at);
                 link.control.ping = true;
             });
         }
@@ -426,6 +435,9 @@ impl<T: Copy> LinkTable<T> {
                 && load > CpuLoad::Normal
             {
                 self.cpu.record_mark(now);
+            }
+            if std::mem::take(&mut link.liveness.is_suspicion_retracted) {
+                self.events.push_back((id, LinkEvent::SilenceRetracted));
             }
             match result {
                 Ok(None) => {}

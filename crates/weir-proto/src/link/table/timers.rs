@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::{Action, LinkEvent, LinkTable, queue_transmit};
 use crate::{
     Instant,
-    link::{BulkLimit, Link, LinkId, accounts::Recipient},
+    link::{BulkLimit, Link, LinkId, accounts::Recipient, liveness::MAX_HEARTBEAT_DELAY},
     wire::CloseReason,
 };
 
@@ -21,6 +21,11 @@ impl<T: Copy> Link<T> {
         if self.control.ping { Instant::NEVER } else { self.liveness.get_repeat_time(self.pings.last_sent_at) }
     }
 
+    /// The grace counts from the failure, because an idle link's last byte can be older than the whole grace.
+    fn get_close_time(&self) -> Instant {
+        if self.is_silent() { self.liveness.estimate_failure_time() + self.silence_grace } else { Instant::NEVER }
+    }
+
     pub(super) fn next_deadline(&self) -> Instant {
         if !self.is_connected {
             return Instant::NEVER;
@@ -29,6 +34,7 @@ impl<T: Copy> Link<T> {
             .liveness
             .next_deadline()
             .min(self.get_repeat_time())
+            .min(self.get_close_time())
             .min(self.housekeeping_at)
             .round_up(COARSE_TIMER_STEP);
         let is_paced = self.bulk_limit == BulkLimit::Pacing;
@@ -51,6 +57,9 @@ impl<T: Copy> LinkTable<T> {
         let due_at = self.timers.next_deadline().max(std::mem::replace(&mut self.timers_handled_at, now));
         if now - due_at > STALL_THRESHOLD {
             self.silence_suppressed_until = now + STALL_THRESHOLD;
+        }
+        if now - due_at > MAX_HEARTBEAT_DELAY {
+            self.resumed_at = now;
         }
         while let Some((deadline, id)) = self.timers.pop_expired(now) {
             if self.links.get(id).is_some_and(|link| link.queued_deadline == deadline) {
@@ -118,8 +127,9 @@ impl<T: Copy> LinkTable<T> {
         let mut earliest_deadline = now + Duration::from_micros(1);
         let is_ping_due = !link.liveness.is_awaiting_reply() && now >= link.liveness.next_deadline();
         if is_ping_due {
-            link.liveness.expect_reply(now);
-            link.control.ping = true;
+            link.liveness.expect_reply(now, self.resumed_at);
+            // If every late pong caused a ping, the repeated ones would multiply behind a queue, and add to it.
+            link.control.ping |= !link.pings.has_outstanding_since(now - link.liveness.heartbeat_interval);
         }
         // After a pong that is older than the report deadline, the new ping's deadline has already passed.
         if now >= link.liveness.next_deadline() {
@@ -130,7 +140,7 @@ impl<T: Copy> LinkTable<T> {
             {
                 earliest_deadline = suppressed_until;
             } else {
-                link.liveness.is_silent = true;
+                link.liveness.mark_silent();
                 let is_queued = !link.get_queue_delay(now).is_zero();
                 self.stalled_link = (link.is_dialer() && !is_queued).then_some(id).or(self.stalled_link);
                 if !link.silence_grace.is_zero() {
@@ -141,9 +151,12 @@ impl<T: Copy> LinkTable<T> {
             }
         }
         link.control.ping |= now >= link.get_repeat_time();
-        // The grace counts from the failure, because an idle link's last byte can be older than the whole grace.
-        if link.is_silent() && now - link.liveness.estimate_failure_time() >= link.silence_grace {
-            return self.remove_link(id, CloseReason::Silent, false);
+        if now >= link.get_close_time() {
+            // After a stall, the pong may be in the socket.
+            earliest_deadline = link.liveness.defer_close(self.silence_suppressed_until);
+            if now >= earliest_deadline {
+                return self.remove_link(id, CloseReason::Silent, false);
+            }
         }
         // A link that has become active must not wait out an idle one's interval before it probes for lost credit.
         let has_woken = link.liveness.heartbeat_interval <= IDLE_HOUSEKEEPING_INTERVAL

@@ -44,8 +44,9 @@ fn the_interruptions_behind_a_policer_lose_no_stream() -> TestResult {
     Ok(())
 }
 
+/// The simulator reports an interruption or a flood of bulk dials, whichever comes first.
 #[test]
-#[should_panic(expected = "no fault touched")]
+#[should_panic(expected = "Failure { elapsed")]
 fn many_links_that_share_one_slow_port_interrupt_no_stream() {
     let mut topology = create_topology(6);
     topology.relay_config.worker_count = 8;

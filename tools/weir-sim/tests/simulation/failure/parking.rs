@@ -417,3 +417,36 @@ fn a_late_return_from_an_upgrade_exempts_no_session() -> TestResult {
     assert!(simulation.get_stream(handle).is_complete());
     Ok(())
 }
+
+#[test]
+fn a_stream_that_ends_in_an_old_parked_session_extends_no_later_exemption() -> TestResult {
+    let mut topology = create_network(4);
+    let limits = ServiceLimits { max_streams: 3, ..ServiceLimits::default() };
+    topology.connector_config.services.insert(get_service_name(0), limits);
+    let connector = topology.select_hosts(Role::Connector)[0];
+    let (mut simulation, clients) = start_network(topology)?;
+    let mut plan = StreamPlan::keystrokes(clients[1], 0, seconds(300), 2);
+    let old_handle = simulation.add_stream(plan.clone());
+    plan.service.abort_after = Some(seconds(62));
+    simulation.add_stream(plan);
+    simulation.run_for(seconds(5))?;
+    for (client, interval) in [(clients[1], seconds(44)), (clients[2], seconds(2))] {
+        simulation.inject_fault(Fault::Cut(connector, Direction::Both))?;
+        simulation.inject_fault(Fault::Pause(client))?;
+        simulation.run_for(seconds(6))?;
+        simulation.inject_fault(Fault::Recover(connector))?;
+        simulation.run_for(interval / 2)?;
+        if client == clients[1] {
+            add_sessions(&mut simulation, clients[2], 1, seconds(300));
+        }
+        simulation.run_for(interval / 2)?;
+    }
+    // The first open takes the aborted stream's part of the limit.
+    add_sessions(&mut simulation, clients[3], 1, seconds(300));
+    simulation.run_for(millis(500))?;
+    let handle = simulation.add_stream(StreamPlan::download(clients[0], 0, 100));
+    simulation.run_for(seconds(1))?;
+    assert!(simulation.get_stream(handle).is_complete());
+    assert!(is_evicted(&simulation, old_handle));
+    Ok(())
+}

@@ -8,7 +8,10 @@ use weir_proto::{
     relay::Relay,
     wire::{Outcome, Reason},
 };
-use weir_sim::{AccessLink, Direction, Expectation, Fault, LinkConfig, LinkLocation, Simulation, StreamPlan};
+use weir_sim::{
+    AccessLink, Direction, Expectation, Failure, Fault, HostId, LinkConfig, LinkLocation, Simulation, StreamHandle,
+    StreamPlan,
+};
 
 use crate::support::*;
 
@@ -94,6 +97,109 @@ fn a_site_behind_a_queue_of_seconds_stays_reachable() -> TestResult {
         );
         assert!(outcomes.iter().all(|&it| it == Some(Outcome::Complete)), "delay = {delay:?}: {outcomes:?}");
         assert!(longest < 2 * delay, "delay = {delay:?}: a keystroke took {longest:?}");
+    }
+    Ok(())
+}
+
+/// Starts an idle stream and one with keystrokes, in separate sessions. Returns the hosts of the first one's path.
+fn start_idle_and_typing_streams(seed: u64) -> Result<(Simulation, [StreamHandle; 2], Vec<HostId>), Failure> {
+    let mut topology = create_topology(4 + seed as usize % 3);
+    topology.client_config.standby_circuits = !seed.is_multiple_of(7);
+    topology.relay_config.worker_count = 1 + (seed / 5 % 2) as u8;
+    let (mut simulation, client) = start_simulation(topology, seed)?;
+    simulation.expectation = Expectation::Safety;
+    let handles = [(0, seconds(3600)), (1, millis(300))].map(|(isolation_key, interval)| {
+        simulation.add_stream(StreamPlan { isolation_key, ..StreamPlan::keystrokes(client, 0, interval, 1000) })
+    });
+    simulation.run_for(seconds(6) + millis(seed * 379 % 1000))?;
+    let connector = simulation.topology().select_hosts(Role::Connector)[0];
+    let mut hosts = [&[client], simulation.get_path(handles[0]).unwrap().as_slice(), &[connector]].concat();
+    hosts.dedup();
+    Ok((simulation, handles, hosts))
+}
+
+#[test]
+fn a_stall_or_a_queue_of_under_3_seconds_at_any_host_interrupts_no_stream() -> TestResult {
+    let mut interrupted = Vec::new();
+    for seed in 0..200 {
+        let (mut simulation, _, hosts) = start_idle_and_typing_streams(seed)?;
+        let (host, delay) = (hosts[seed as usize % hosts.len()], millis(1500 + seed * 613 % 1300));
+        let kind = seed / 10 % 3;
+        if kind == 0 {
+            simulation.inject_fault(Fault::Pause(host))?;
+            simulation.schedule_fault(delay, Fault::Recover(host));
+        } else {
+            let location = if kind == 1 { LinkLocation::Uplink(host) } else { LinkLocation::Downlink(host) };
+            // After a sudden rise, TCP's timeouts would double the round trip.
+            for step in 1..=12 {
+                simulation.set_link_config(location, LinkConfig::default().with_delay(delay * step.min(8) / 8));
+                simulation.run_for(seconds(2))?;
+            }
+            simulation.set_link_config(location, LinkConfig::default());
+        }
+        simulation.run_for(seconds(12))?;
+        let ends = simulation.streams().iter().flat_map(|stream| stream.ends());
+        let report = ends.flat_map(|end| end.select_reports(ReportKind::Interrupted)).next();
+        interrupted
+            .extend(report.map(|(_, it)| format!("seed {seed}, {host:?}, kind {kind}, {delay:?}: {:?}", it.cause)));
+    }
+    assert!(interrupted.is_empty(), "{}", interrupted.join("\n"));
+    Ok(())
+}
+
+#[test]
+fn a_failure_at_any_time_after_a_retracted_silence_is_reported_at_both_ends_within_5_seconds() -> TestResult {
+    for seed in 0..150 {
+        let (mut simulation, handles, hosts) = start_idle_and_typing_streams(seed)?;
+        let stalled_host = hosts[seed as usize % hosts.len()];
+        simulation.inject_fault(Fault::Pause(stalled_host))?;
+        simulation.run_for(millis(2000 + seed * 613 % 800))?;
+        simulation.inject_fault(Fault::Recover(stalled_host))?;
+        simulation.run_for(millis(seed * 97 % 1500))?;
+        let relay = simulation.get_path(handles[0]).unwrap()[seed as usize / 5 % 3];
+        simulation.inject_fault([Fault::Pause(relay), Fault::Cut(relay, Direction::Both)][seed as usize % 2])?;
+        simulation.run_for(seconds(5))?;
+        for end in simulation.get_stream(handles[0]).ends() {
+            assert!(count_reports(end, ReportKind::Interrupted) > 0, "seed {seed}: no report at {:?}", end.host);
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_client_behind_a_queue_of_seconds_refuses_no_open_as_offline() -> TestResult {
+    for seed in 0..12 {
+        let (mut simulation, client) = start_simulation(create_topology(6), seed)?;
+        simulation.expectation = Expectation::Safety;
+        simulation.add_stream(StreamPlan::keystrokes(client, 0, millis(500), 200));
+        simulation.run_for(seconds(5))?;
+        for step in 1..=30 {
+            let delay = millis(4000 + 400 * seed) * step.min(10) / 10;
+            simulation.set_link_config(LinkLocation::Downlink(client), LinkConfig::default().with_delay(delay));
+            simulation.add_stream(StreamPlan { isolation_key: step.into(), ..StreamPlan::download(client, 0, 100) });
+            simulation.run_for(seconds(3))?;
+        }
+        let mut ends = simulation.streams().iter().filter_map(|stream| stream.client.as_ref());
+        assert!(ends.all(|end| end.outcome != Some(Outcome::Refused(Reason::NetworkUnavailable))), "seed {seed}");
+    }
+    Ok(())
+}
+
+/// The connector has had `ClientSilent` on the standby, and nothing on that subflow since.
+#[test]
+fn a_drain_after_a_silence_of_the_standby_interrupts_no_stream() -> TestResult {
+    for seed in 0..24 {
+        let (mut simulation, client) = start_simulation(create_topology(6), seed)?;
+        simulation.expectation = Expectation::Safety;
+        let handle = simulation.add_stream(StreamPlan::keystrokes(client, 0, seconds(3600), 2));
+        simulation.run_for(seconds(6))?;
+        simulation.inject_fault(Fault::Pause(client))?;
+        simulation.schedule_fault(seconds(5 + 2 * seed), Fault::Recover(client));
+        simulation.run_for(seconds(8 + 2 * seed))?;
+        let (count, path) = (count_interruptions(&simulation), simulation.get_path(handle).unwrap());
+        simulation.inject_fault(Fault::Drain(path[seed as usize % 3]))?;
+        simulation.run_for(seconds(10))?;
+        assert_eq!(count_interruptions(&simulation), count, "seed {seed}");
     }
     Ok(())
 }

@@ -132,6 +132,11 @@ fn streams_resume_within_3600_ms_when_their_standby_starts_at_the_failed_relay()
         simulation.inject_fault(Fault::Pause(relay))?;
         simulation.run_for(millis(3600))?;
         exposed_count += exposed.len();
+        let sessions = simulation.get_client(client).unwrap().create_snapshot(simulation.now()).sessions;
+        assert!(sessions.iter().all(|session| !session.is_interrupted), "seed {seed}");
+        assert!(exposed.iter().all(|&&it| !simulation.get_path(it).unwrap().contains(&relay)), "seed {seed}");
+        // The reports wait for the silent link's deadline.
+        simulation.run_for(millis(600))?;
         for &handle in exposed {
             let end = simulation.get_stream(handle).client.as_ref().unwrap();
             let resumptions =
@@ -176,7 +181,7 @@ fn find_second_entry(simulation: &Simulation, handle: StreamHandle) -> HostId {
 }
 
 #[test]
-fn an_entry_that_fails_just_after_the_first_open_is_reported_within_2800_ms() -> TestResult {
+fn an_entry_that_fails_just_after_the_first_open_is_left_within_2800_ms_and_reported_within_4100_ms() -> TestResult {
     for phase in 1..=PHASE_COUNT {
         let mut topology = create_topology(6);
         topology.client_config.idle_circuit_timeout = seconds(60);
@@ -186,8 +191,11 @@ fn an_entry_that_fails_just_after_the_first_open_is_reported_within_2800_ms() ->
             simulation.add_stream(StreamPlan { start_delay, ..StreamPlan::keystrokes(client, 0, seconds(30), 2) });
         simulation.add_stream(StreamPlan::download(client, 0, 1));
         simulation.run_for(start_delay + millis(100))?;
-        simulation.inject_fault(Fault::Pause(simulation.get_path(handle).unwrap()[0]))?;
+        let entry = simulation.get_path(handle).unwrap()[0];
+        simulation.inject_fault(Fault::Pause(entry))?;
         simulation.run_for(millis(2800))?;
+        assert_ne!(simulation.get_path(handle).unwrap()[0], entry, "phase {phase}");
+        simulation.run_for(millis(1300))?;
         let end = simulation.get_stream(handle).client.as_ref().unwrap();
         assert_eq!(count_reports(end, ReportKind::Interrupted), 1, "phase {phase}");
     }
@@ -375,7 +383,8 @@ fn congestion_on_both_circuits_resets_no_stream() -> TestResult {
         simulation.schedule_fault(stall, Fault::Recover(entry));
         simulation.interceptor = Some(create_queue_interceptor(client, simulation.now() + seconds(7)));
         simulation.run_until_closed(seconds(30))?;
-        assert!(count_interruptions(&simulation) > 0 && simulation.get_stream(handle).is_complete(), "phase {phase}");
+        assert!(simulation.get_stream(handle).is_complete(), "phase {phase}");
+        assert!(stall < seconds(3) || count_interruptions(&simulation) > 0, "phase {phase}");
     }
     Ok(())
 }

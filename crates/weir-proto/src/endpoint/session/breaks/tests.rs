@@ -101,7 +101,7 @@ fn apply_step(ends: &mut [End; 2], now: Instant, step: Step) {
         }
         Step::Fail(end, id) => {
             let (End { engine, key, .. }, cause) = (&mut ends[end], Teardown::new(Reason::RelayLinkLost));
-            engine.report_subflow_failure(now, *key, get_circuit(id), &cause, MAX_DETECTION_DELAY);
+            engine.report_subflow_failure(now, *key, get_circuit(id), (&cause, None), MAX_MEASURED_SILENCE);
         }
         Step::Answer(end, id) => {
             let End { engine, key, .. } = &mut ends[end];

@@ -173,7 +173,9 @@ impl Engine {
         };
         streams.iter().try_for_each(|stream| self.restore_stream(now, key, stream))?;
         self.sessions[key].next_stream_index = *next_stream_index;
-        if *state == StateSnapshot::Active && !streams.is_empty() {
+        // The report of an outage may have been deferred.
+        let has_unreported = self.sessions[key].outage().is_some() && self.has_unreported_stream(key);
+        if has_unreported || (*state == StateSnapshot::Active && !streams.is_empty()) {
             // The client reports the same break under the same number, so neither end logs it twice.
             self.announce_break(now, key, None, *next_stream_index, &cause);
         }
