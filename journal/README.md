@@ -41,6 +41,8 @@ Each entry is one design decision: the problem, every option with its numbers, a
 - [Starts that spare keystrokes, and repairs under loss](transfer-start.md)
 - [One controller for a connector's port](shared-bottleneck.md)
 - [Many clients behind one slow router](crowded-links.md)
+- [Whose queue a site's port holds, its policer, and its replicas](port-competition.md)
+- [Links that compete with each other](confirmed-competition.md)
 - [How many TCP connections a link has](bulk-connection.md)
 - [Waiting behind a session's own transfers](bulk-window.md)
 - [Priorities within a round, and a saturated relay](round-priorities.md)

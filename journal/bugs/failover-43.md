@@ -26,3 +26,8 @@ and need a limit across links, which is not implemented. One lead is that links 
 ## With one controller for the port
 
 The lead above was right: links competed with each other. [shared-bottleneck.md](../shared-bottleneck.md) has the fix, and `shared_port::downloads_that_fill_a_slow_site_interrupt_no_stream` tests it. On real processes, 30 clients on 2 Mbit/s still have 4 to 54 interruptions, after 94 to 110. The expected failure above remains too. Its 40 clients type five times a second, and that traffic, its copies and the heartbeats of 48 links are outside the port's controller. That case was not traced again.
+
+## Without copies at small shares
+
+Keystrokes, their copies and break reports took 60 to 110% of the port for 40 typists. [Copies now stop](../confirmed-competition.md) beside a slow transfer.
+In the simulator, goodput from second 20 on rose from 23 to 51%, and interruptions there fell from 133 to none. About 180 remain in the first 20 s.

@@ -25,3 +25,8 @@ None was kept. The queue stayed full even without competition. The next lead is 
 ## With a law for crowded links
 
 [crowded-links.md](../crowded-links.md) has the causes and the fix. `shared_port::downloads_behind_one_router_use_most_of_its_rate` failed before it. The expected failure remains for the first flights, of uploads above all, and a second one covers a queue of 60 ms.
+
+## With confirmed competition
+
+[confirmed-competition.md](../confirmed-competition.md) ends the competition among the clients and the copies of their keystrokes. Test:
+`shared_port::clients_behind_one_router_do_not_compete_with_each_other_in_a_long_queue`. The first flights and 40 clients remain open.

@@ -143,6 +143,10 @@ impl<T: Copy> Link<T> {
                 self.bulk.handle_demand(demand.limit_weight(self.shares.entries.len()));
                 Ok(None)
             }
+            (Item::Frame(Frame::LostPackets { count }), _) => {
+                self.bulk.port.iter().for_each(|port| port.inbound.record_loss(now, count));
+                Ok(None)
+            }
             (Item::Frame(Frame::Allocation(allocation)), _) if self.peer.role == Role::Connector => {
                 self.bulk.handle_allocation(now, allocation);
                 Ok(None)
@@ -299,6 +303,7 @@ impl<T: Copy> Link<T> {
             | Frame::Paced(_)
             | Frame::Report { .. }
             | Frame::Demand(_)
+            | Frame::LostPackets { .. }
             | Frame::Spread { .. }
             | Frame::Allocation(_)
             | Frame::Retire

@@ -242,7 +242,7 @@ impl<T: Copy> Link<T> {
             && let Some(demand) = self.bulk.update_demand(now)
             && self.peer.role == Role::Connector
         {
-            writer.write_frame(&demand);
+            self.bulk.take_loss_frame().iter().chain([&demand]).for_each(|frame| _ = writer.write_frame(frame));
         }
         writer.write_frame(&Frame::Paced(header));
         let max_count = (size.saturating_sub(writer.len() + RUN_HEADER_SIZE) / CELL_SIZE).max(1);

@@ -200,6 +200,10 @@ pub enum Frame<'a> {
     },
     /// What the sender accepts on this link.
     Capabilities(Capabilities),
+    /// From a relay to a connector, before a `Demand`: the paced packets that it has lost since the last such frame.
+    LostPackets {
+        count: u32,
+    },
     /// A frame or notice of a later release. It is never sent, and new variants go above it.
     #[serde(other)]
     Unknown,

@@ -83,7 +83,7 @@ pub struct Allocation {
     pub share_rate: Option<u32>,
     /// The queueing delay in microseconds that the port explains, and that a link's own controller ignores.
     pub queue_delay: u32,
-    /// Other TCP traffic holds the port's queue.
+    /// Unused. The connector's port competes for all its links.
     pub is_competing: bool,
     /// The packets that a link may have in flight after an idle period, beside as many as it has delivered since.
     /// With 0, or 10 and more, there is no such limit.

@@ -69,6 +69,11 @@ impl Simulation {
         self.network.get_port(location).map(|port| port.statistics).unwrap_or_default()
     }
 
+    /// Returns how long a packet that enters the link now would wait.
+    pub fn get_queue_delay(&self, location: LinkLocation) -> Duration {
+        self.network.get_port(location).map_or(Duration::ZERO, |port| port.get_idle_time() - self.clock.now)
+    }
+
     /// Returns the IP bytes that the link can carry in the next `duration`.
     pub fn compute_link_capacity(&self, location: LinkLocation, duration: Duration) -> f64 {
         let now = self.clock.now;

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use rand::{RngExt, SeedableRng, rngs::StdRng};
 use weir_directory::Role;
-use weir_sim::{AccessLink, Expectation, Failure, HostId, LinkLocation, Simulation, StreamPlan, Topology};
+use weir_sim::{AccessLink, Expectation, Failure, HostId, LinkConfig, LinkLocation, Simulation, StreamPlan, Topology};
 
 use crate::{credit::count_read_bytes, support::*};
 
@@ -94,6 +95,58 @@ fn downloads_that_fill_a_slow_site_interrupt_no_stream() -> TestResult {
     for seed in 1..=3 {
         let shares = measure_site("rate=2 delay=5 queue=200", false, seed)?;
         assert!(shares.fairness > 0.8 && shares.utilization > 0.85 && shares.interruption_count == 0, "{shares:?}");
+    }
+    Ok(())
+}
+
+/// Starts `connector_count` replicas behind one `link`. Returns the direction of it that transfers fill.
+fn start_site(
+    mut topology: Topology,
+    connector_count: usize,
+    link: LinkConfig,
+    is_upload: bool,
+    seed: u64,
+) -> (Simulation, LinkLocation) {
+    (1..connector_count).for_each(|_| _ = topology.add_connector(0, 0));
+    let connectors = topology.select_hosts(Role::Connector);
+    let mut simulation = Simulation::new(topology, seed);
+    simulation.update_port(connectors[0], |_| link);
+    simulation.share_port(connectors[0], &connectors);
+    (simulation, if is_upload { LinkLocation::Downlink(connectors[0]) } else { LinkLocation::Uplink(connectors[0]) })
+}
+
+#[test]
+fn clients_get_equal_shares_of_a_sites_policer() -> TestResult {
+    for seed in 0..6 {
+        let (mut rng, is_upload) = (StdRng::seed_from_u64(seed), seed % 2 == 1);
+        let link = LinkConfig::default().with_rate_mbit(rng.random_range(4.0..12.0));
+        let link = link.with_policer(rng.random_range(30_000..300_000)).with_delay(millis(rng.random_range(5..30)));
+        let (mut simulation, location) = start_site(create_site(8), 1, link, is_upload, seed);
+        let shares = measure_shares(&mut simulation, is_upload, location)?;
+        assert!(shares.fairness > 0.8 && shares.goodput > 0.7, "seed {seed}: {shares:?} on {link}");
+    }
+    Ok(())
+}
+
+#[test]
+fn random_loss_at_a_site_is_not_taken_for_a_policer() -> TestResult {
+    for (seed, loss) in (0..).zip([0.005, 0.01, 0.02, 0.03]) {
+        let link = "rate=8 delay=20 queue=200".parse::<LinkConfig>().unwrap().with_loss(loss);
+        let (mut simulation, location) = start_site(create_site(8), 1, link, seed % 2 == 1, seed);
+        let shares = measure_shares(&mut simulation, seed % 2 == 1, location)?;
+        assert!(shares.utilization > 0.85, "loss {loss}: {shares:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn clients_of_replicas_behind_one_link_get_equal_shares() -> TestResult {
+    for seed in 0..6 {
+        let (mut rng, is_upload) = (StdRng::seed_from_u64(seed), seed % 2 == 1);
+        let link = LinkConfig::default().with_rate_mbit(rng.random_range(5.0..12.0)).with_queue_time(millis(200));
+        let (mut simulation, location) = start_site(create_site(13), 2, link.with_delay(millis(10)), is_upload, seed);
+        let shares = measure_shares(&mut simulation, is_upload, location)?;
+        assert!(shares.fairness > 0.75 && shares.utilization > 0.9, "seed {seed}: {shares:?} on {link}");
     }
     Ok(())
 }

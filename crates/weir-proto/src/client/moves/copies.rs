@@ -3,6 +3,8 @@
 //! A copy helps against a lost packet, and only adds load behind a queue that all subflows share. So a late reply starts
 //! a trial, and the copies continue for as long as they mask late replies. See `journal/copies.md`.
 
+use std::time::Duration;
+
 use super::policy::SHARED_LOSS_MEMORY;
 use crate::Instant;
 
@@ -13,6 +15,9 @@ const TRIAL_CREDIT: u32 = 200;
 const UNMASKED_COST: u32 = 50;
 /// After each trial that masks nothing, twice as many late replies are ignored, up to this many.
 const MAX_IGNORED_COUNT: u32 = 64;
+/// Typing with two copies takes about a quarter of this many bytes per second.
+const MIN_COPYING_RATE: f64 = 24e3;
+const RATE_PERIOD: Duration = Duration::from_secs(2);
 
 #[derive(Debug, Default)]
 pub(super) struct CopyPolicy {
@@ -22,6 +27,9 @@ pub(super) struct CopyPolicy {
     ignored_count: u32,
     /// When all subflows last had a queue, unless a copy has masked a late reply since.
     queued_at: Option<Instant>,
+    /// When the period started over which the paced lanes' rate is measured, and their total of bytes then.
+    period: (Instant, u64),
+    is_transfer_slow: bool,
 }
 
 impl CopyPolicy {
@@ -43,6 +51,20 @@ impl CopyPolicy {
         }
     }
 
+    /// A slow transfer behind a queue on all subflows shows that the session's share of its access link has no room for
+    /// copies. `paced_bytes` is the running total of the paced lanes.
+    pub fn record_transfer(&mut self, now: Instant, paced_bytes: u64, has_shared_queue: bool) {
+        let (duration, byte_count) = (now - self.period.0, paced_bytes.saturating_sub(self.period.1));
+        if duration >= RATE_PERIOD {
+            self.is_transfer_slow = (1.0..MIN_COPYING_RATE * duration.as_secs_f64()).contains(&(byte_count as f64))
+                && duration < 2 * RATE_PERIOD;
+            self.period = (now, paced_bytes);
+        }
+        if self.is_transfer_slow && has_shared_queue {
+            self.stop_copying();
+        }
+    }
+
     /// `is_masked` if a copy had delivered the data when its reply became overdue.
     pub fn record_timeout(&mut self, is_masked: bool) {
         if !self.is_copying() {
@@ -53,7 +75,7 @@ impl CopyPolicy {
                 self.ignored_count -= 1;
             }
         } else if is_masked {
-            *self = Self { credit: MASKED_CREDIT, ..Self::default() };
+            (self.credit, self.backoff_count, self.ignored_count, self.queued_at) = (MASKED_CREDIT, 0, 0, None);
         } else {
             self.credit = self.credit.saturating_sub(UNMASKED_COST);
         }

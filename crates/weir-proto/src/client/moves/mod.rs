@@ -138,6 +138,11 @@ impl Client {
         let [preferred, alternative, ..] = self.engine.sessions[key].subflows.as_slice() else { return };
         let is_shared = preferred.is_queued() && alternative.is_queued();
         self.sessions[key].moves.copies.record_queue(now, is_shared, preferred.has_standing_queue());
+        let (paced_bytes, has_queue) = (
+            self.engine.sessions[key].count_paced_bytes(),
+            preferred.has_short_queue() && alternative.has_short_queue(),
+        );
+        self.sessions[key].moves.copies.record_transfer(now, paced_bytes, has_queue);
         // Dials and builds would add to a queue that overflows. Two relays that stutter look alike, but leave a link prompt.
         let is_overflowing = is_shared && (preferred.is_in_doubt(now) || alternative.is_in_doubt(now));
         if is_overflowing && self.network.links.get_shared_delay(now) > get_far_limit(Duration::ZERO) {

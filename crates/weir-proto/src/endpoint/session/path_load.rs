@@ -75,6 +75,11 @@ impl Session {
         self.preferred().is_some_and(|subflow| now < subflow.load.saturated_until)
     }
 
+    /// The running total that the paced lanes have delivered in both directions.
+    pub fn count_paced_bytes(&self) -> u64 {
+        self.channels[1..].iter().map(|channel| channel.receiver.received() + channel.sender.acknowledged()).sum()
+    }
+
     pub fn is_path_overloaded(&self, now: Instant) -> bool {
         self.preferred().is_some_and(|subflow| now < subflow.load.overloaded_until)
     }

@@ -164,6 +164,11 @@ impl Subflow {
         self.rtt.smoothed > self.get_queued_rtt()
     }
 
+    /// Whether the latest reply has met a queue that is longer than the hosts' delays.
+    pub fn has_short_queue(&self) -> bool {
+        self.latest_rtt > self.base_rtt + MIN_TIMEOUT_MARGIN
+    }
+
     fn get_queued_rtt(&self) -> Duration {
         self.base_rtt * 5 / 4 + 2 * MAX_TIMEOUT_MARGIN
     }

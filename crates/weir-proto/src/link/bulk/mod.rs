@@ -272,6 +272,12 @@ impl BulkTransport {
         Some(Frame::Demand(demand))
     }
 
+    /// For a connector that is the peer.
+    pub fn take_loss_frame(&mut self) -> Option<Frame<'static>> {
+        let count = std::mem::take(&mut self.outbound.as_mut()?.unreported_loss_count);
+        (count > 0).then_some(Frame::LostPackets { count })
+    }
+
     pub fn handle_demand(&mut self, demand: Demand) {
         self.port.iter_mut().for_each(|port| port.inbound.demand = demand);
     }
@@ -333,6 +339,9 @@ impl BulkTransport {
     pub fn update_kernel_states(&mut self, now: Instant, get_state: impl FnMut(Connection) -> Option<KernelState>) {
         if let Some(outbound) = self.outbound.as_mut().filter(|it| !it.sender.stale_connections.is_empty()) {
             outbound.update_kernel_states(now, &mut self.connections, get_state);
+            if let Some(port) = self.port.as_ref().filter(|_| outbound.unreported_loss_count > 0) {
+                port.outbound.record_loss(now, std::mem::take(&mut outbound.unreported_loss_count));
+            }
             self.select_connection(now);
         }
     }

@@ -53,6 +53,8 @@ pub(super) struct Outbound {
     pub sender: BulkSender,
     pub controller: RateController,
     pub repairs: RepairQueue,
+    /// Lost packets that a connector's port has not been told of.
+    pub unreported_loss_count: u32,
     /// Paced bytes since the link last had no cells to send.
     backlog_bytes: usize,
     multipath_until: Instant,
@@ -74,6 +76,7 @@ impl Outbound {
             sender,
             controller: RateController::new(rtt),
             repairs: RepairQueue::default(),
+            unreported_loss_count: 0,
             backlog_bytes,
             multipath_until,
             last_pong_at,
@@ -322,6 +325,7 @@ impl Outbound {
             let loss = sender.apply_kernel_state(now, connection, state, controller.is_competing());
             loss.packet_count.into_iter().for_each(|count| controller.count_lost_packets(count));
             if loss.first_record.is_some() || loss.packet_count > Some(0) {
+                self.unreported_loss_count = self.unreported_loss_count.saturating_add(loss.packet_count.unwrap_or(1));
                 controller.check_crowding(now, state.map(|state| state.rtt));
             }
             if let Some(record) = loss.first_record {

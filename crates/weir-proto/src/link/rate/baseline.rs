@@ -3,14 +3,17 @@
 //! All of Weir's links back off when a queue forms, so a delay that outlasts a backoff is not theirs. If it is constant,
 //! the path has become longer. If records still pass it close together, it is a queue that TCP holds, and a link that
 //! yielded would starve. Otherwise the link itself has become slow.
+//!
+//! Other nodes' links that compete hold a queue just as TCP does. So a link tolerates a long one only once it has survived
+//! a drain in which all links pause. `journal/confirmed-competition.md` has the measurements.
 
 use std::time::Duration;
 
-use super::{MIN_RATE, PACKET, SentRecord, estimator::Estimator};
+use super::{MIN_RATE, PACKET, SentRecord, competition::MAX_ADDED_DELAY, estimator::Estimator};
 use crate::{Instant, wire::Delays};
 
-/// Every link pauses at each multiple of this on the wall clock, so that a queue which they share empties. A competing
-/// link skips every second time.
+/// Every link pauses at each multiple of this on the wall clock, so that a queue which they share empties. A link
+/// with a confirmed competitor skips every second time, so only the others are common to all links.
 const DRAIN_PERIOD: Duration = Duration::from_secs(4);
 /// The base of an idle link rises by this much per second, which covers the drift between two clocks.
 pub(super) const DRIFT: f64 = 0.0001;
@@ -26,8 +29,13 @@ const MAX_ROUTE_CHANGE: f64 = 0.1;
 /// Behind TCP's queue, no record is delayed by this part of the queue more than the one before it.
 const MAX_RELATIVE_RISE: f64 = 0.16;
 const SLOW_PACKET_TIME: f64 = 0.02;
-/// A competing link tolerates this many times the queue that the others hold without it.
+/// A competing link tolerates this many times the queue that the others hold without it, and at most `MAX_ADDED_DELAY`
+/// more than the last common drain has left.
 const COMPETING_GAIN: f64 = 4.0;
+/// A record that leaves this long after a drain meets the queue that other links have refilled.
+const MAX_PROBE_LATENESS: Duration = Duration::from_millis(100);
+/// A drain that leaves less than this fraction of the queue shows that Weir's links have held it.
+const REFUTING_FRACTION: f64 = 0.25;
 /// TCP's queue keeps changing. A delay that the drains find unchanged for this long is part of the path.
 const COMPETITION_TIMEOUT: f64 = 12.0;
 
@@ -83,9 +91,12 @@ pub(super) struct Baseline {
     observation: Option<Observation>,
     /// The queue that other traffic holds, or 0.
     pub foreign_delay: f64,
-    /// The queue that a connector's port explains, and whether other traffic holds that.
+    /// The part of it that the last common drain has left.
+    confirmed_delay: f64,
+    /// When a drain last emptied such a queue, or any long one.
+    pub refuted_at: Instant,
+    /// The queue that a connector's port explains.
     pub port_delay: f64,
-    pub is_port_competing: bool,
     /// `port_delay` is that of a crowded queue, and no other controller corrects the base.
     pub is_crowded: bool,
     /// When `foreign_delay` last changed.
@@ -95,39 +106,39 @@ pub(super) struct Baseline {
     next_drain_at: Instant,
     drain_end: Instant,
     is_drain_result_due: bool,
+    is_drain_common: bool,
+    /// The standing or long queue when the last drain started, or 0.
+    drained_delay: f64,
     /// The path's RTT before the link's last pause, until the first report after that pause.
     rtt_before_pause: Option<f64>,
 }
 
 impl Baseline {
-    /// For a connector's port, whose delays have no offset.
-    pub fn for_port() -> Self {
-        Self { reference: Some((0, 0.0)), ..Self::default() }
-    }
-
     pub fn is_competing(&self) -> bool {
-        self.foreign_delay > 0.0 || self.is_port_competing
+        self.foreign_delay > 0.0
     }
 
     pub fn is_observing(&self) -> bool {
         self.observation.is_some()
     }
 
-    /// A port's backoff counts only for as long as `in_flight_bytes` stays far below `peak_bytes`. Otherwise the queue
-    /// may be the retransmissions of its own transfers.
-    pub fn check_backoff(&mut self, in_flight_bytes: f64, peak_bytes: f64) {
-        self.normal_in_flight = peak_bytes;
-        self.observation.take_if(|_| in_flight_bytes > (BACKOFF_FRACTION * peak_bytes).max(3.0 * PACKET));
+    pub fn get_allowance(&self) -> f64 {
+        (COMPETING_GAIN * self.foreign_delay).min(self.confirmed_delay + MAX_ADDED_DELAY)
     }
 
-    pub fn get_allowance(&self) -> f64 {
-        COMPETING_GAIN * self.foreign_delay
+    /// Whether the link must send only one record after its drain, so that it does not refill the queue for the others.
+    pub fn is_checking_competitor(&self) -> bool {
+        self.is_competing() && self.is_drain_common && self.is_drain_result_due
+    }
+
+    pub fn stop_competing(&mut self) {
+        (self.foreign_delay, self.confirmed_delay) = (0.0, 0.0);
     }
 
     /// The pause before a restart has the effect of a drain.
     pub fn restart(&mut self, now: Instant) {
         (self.observation, self.drain_end, self.is_drain_result_due) = (None, now, true);
-        self.next_drain_at = now.round_up(DRAIN_PERIOD);
+        (self.next_drain_at, self.is_drain_common, self.drained_delay) = (now.round_up(DRAIN_PERIOD), false, 0.0);
     }
 
     /// Before the first report. Less than a long queue may be the records' own serialization, or clock drift.
@@ -152,7 +163,8 @@ impl Baseline {
         let reverse_rise = rtt - old_rtt - (old_delay + rise) - f64::from(delays.latest_above_min) * 1e-6;
         let is_longer = rise > MAX_ROUTE_CHANGE.max(old_rtt) && reverse_rise > rise / 2.0;
         if is_longer {
-            (self.reference, self.foreign_delay, self.observation) = (None, 0.0, None);
+            (self.reference, self.observation) = (None, None);
+            self.stop_competing();
         }
         is_longer
     }
@@ -169,17 +181,23 @@ impl Baseline {
     /// Returns the seconds for which the link must pause.
     pub fn start_due_drain(&mut self, now: Instant, estimator: &Estimator) -> Option<f64> {
         (now >= self.next_drain_at).then(|| {
-            // A competing link's queue changes too fast to be predicted, so it waits for all that is in flight.
-            let queue_delay = if self.is_competing() {
-                1.2 * estimator.get_rtt()
+            let get_next_multiple = |period| (now + Duration::from_micros(1)).round_up(period);
+            let (started_at, queue_delay) = if self.is_competing() {
+                // Its queue changes too fast to be predicted, so it waits for all that is in flight.
+                (get_next_multiple(DRAIN_PERIOD) - DRAIN_PERIOD, 1.2 * estimator.get_rtt())
+            } else if self.is_crowded {
+                (now, estimator.queue_delay + 0.8 * self.port_delay)
             } else {
-                estimator.queue_delay + self.port_delay / 2.0
+                // A connector's port drains a longer queue by itself.
+                (now, estimator.queue_delay + self.port_delay.min(MAX_ROUTE_CHANGE) / 2.0)
             };
-            let seconds = queue_delay + 3.0 * estimator.get_target();
-            (self.drain_end, self.is_drain_result_due) =
-                (now + Duration::from_secs_f64(seconds).min(DRAIN_PERIOD / 2), true);
-            let period = DRAIN_PERIOD * (1 + u32::from(self.is_competing()));
-            self.next_drain_at = (now + Duration::from_micros(1)).round_up(period);
+            let is_long = estimator.queue_delay > MAX_ROUTE_CHANGE;
+            self.drained_delay =
+                if is_long && !self.is_competing() { estimator.queue_delay } else { self.foreign_delay };
+            let duration = Duration::from_secs_f64(queue_delay + 3.0 * estimator.get_target()).min(DRAIN_PERIOD / 2);
+            (self.drain_end, self.is_drain_result_due) = (started_at + duration, true);
+            self.is_drain_common = get_next_multiple(2 * DRAIN_PERIOD) - now > DRAIN_PERIOD;
+            self.next_drain_at = get_next_multiple(DRAIN_PERIOD * (1 + u32::from(self.confirmed_delay > 0.0)));
             (self.drain_end - now).as_secs_f64()
         })
     }
@@ -201,10 +219,11 @@ impl Baseline {
         let threshold = STANDING_TARGETS * estimator.get_standing_target() + self.port_delay;
         self.min_delay = self.min_delay.min(delay);
         if record.sent_at >= self.drain_end && std::mem::take(&mut self.is_drain_result_due) {
-            delay = self.record_drain(now, delay, estimator);
+            let may_confirm = self.is_drain_common && record.sent_at - self.drain_end < MAX_PROBE_LATENESS;
+            delay = self.record_drain(now, delay, may_confirm, estimator);
         }
         if delay < threshold {
-            self.foreign_delay = 0.0;
+            self.stop_competing();
         }
         if delay <= threshold + self.get_allowance() {
             (self.normal_in_flight, self.normal_at, self.observation) = (in_flight_bytes, now, None);
@@ -252,11 +271,14 @@ impl Baseline {
     }
 
     /// Returns what remains of `delay` as a queue.
-    fn record_drain(&mut self, now: Instant, delay: f64, estimator: &Estimator) -> f64 {
+    fn record_drain(&mut self, now: Instant, delay: f64, may_confirm: bool, estimator: &Estimator) -> f64 {
         // A small step leaves an observation the time to recognize a competitor.
         let mut rise = (self.min_delay - self.port_delay).clamp(0.0, MAX_ROUTE_CHANGE / 4.0);
         if self.is_crowded {
             rise = self.min_delay.min(FLAT_RANGE);
+        }
+        if delay < REFUTING_FRACTION * self.drained_delay {
+            self.refuted_at = now;
         }
         if self.foreign_delay > 0.0 {
             if (delay - self.foreign_delay).abs() > FLAT_RANGE + estimator.get_target() {
@@ -265,6 +287,8 @@ impl Baseline {
             let has_ended = (now - self.changed_at).as_secs_f64() > COMPETITION_TIMEOUT;
             (self.foreign_delay, rise) =
                 if has_ended { (0.0, delay) } else { (delay.max(self.foreign_delay / 2.0), 0.0) };
+            self.confirmed_delay =
+                self.foreign_delay.min(if may_confirm { delay } else { delay.min(self.confirmed_delay) });
         }
         self.min_delay = delay - rise;
         self.min_delay

@@ -4,14 +4,17 @@
 //! that delay short, and divides its rate into equal shares for clients. A link's own controller sees only the rest of
 //! its delay, so no delay is answered twice. `journal/shared-bottleneck.md` has the measurements.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use slab::Slab;
+use weir_directory::Name;
 
 use super::{
-    INITIAL_WINDOW, MIN_RATE, PACKET, SentRecord,
-    baseline::{Baseline, DRIFT, subtract_delays},
+    FOLLOW_FRACTION, INITIAL_WINDOW, MIN_RATE, PACKET,
+    baseline::{DRIFT, subtract_delays},
+    competition::{Competition, MAX_ADDED_DELAY, Step},
     estimator::{Estimator, MIN_ROUND, Sample},
+    port_loss::{LossStep, PortLoss},
 };
 use crate::{
     Instant,
@@ -28,8 +31,6 @@ const MIN_GAIN: f64 = 0.5;
 const MIN_SHARE_RATE: f64 = 500.0;
 /// The rate grows only while it is below this many times the delivered rate.
 const MAX_LEAD: f64 = 1.5;
-/// Beside other TCP traffic the kernels' windows find the rate, and the shares exceed it by this factor.
-const COMPETING_LEAD: f64 = 1.3;
 /// The delivered rate is averaged over a round, or at least this long.
 const MIN_RATE_MEMORY: f64 = 0.1;
 const PEAK_RATE_MEMORY: f64 = 60.0;
@@ -41,6 +42,20 @@ const RELEASE_TIME: f64 = 3.0;
 const HOST_DELAY: f64 = 0.002;
 /// Jitter is the mean difference between two pings at light load. See `get_jitter_margin`.
 const MAX_JITTER_GAIN: f64 = 20.0;
+/// A longer delay is a queue.
+const MAX_JITTER_MARGIN: f64 = 0.1;
+/// Behind a queue of this length, a new link takes its base delay from the relay's earlier links.
+const MIN_INHERITING_DELAY: f64 = 0.02;
+const BASE_MEMORY: Duration = Duration::from_secs(300);
+/// A lossy path to one relay is not the port's, so most relays must have lost packets within this time.
+const LOSS_MEMORY: Duration = Duration::from_secs(10);
+/// Losses behind a longer queue are its overflow, which the delay answers.
+const MAX_POLICER_DELAY: f64 = 0.03;
+/// The port keeps this many bytes of each client queued. From `TARGET_KNEE` on, the delay grows only logarithmically.
+const QUEUED_BYTES: f64 = PACKET / 2.0;
+const TARGET_KNEE: f64 = 0.01;
+/// A link hears of a new allocation with its next pong at the latest, and on average after this long.
+const ANNOUNCEMENT_TIME: f64 = 0.25;
 /// Closer pings share their jitter, and between distant ones another program's queue can change.
 const MIN_PING_INTERVAL: f64 = 0.03;
 /// The initial windows of all links together are this much of the capacity, or at least this many packets.
@@ -59,33 +74,42 @@ pub struct BottleneckEstimate {
     pub is_competing: bool,
 }
 
+/// The lowest one-way delay, and when the clocks' drift was last added to it.
+#[derive(Debug, Clone, Copy)]
+struct Base {
+    delay: u32,
+    updated_at: Instant,
+}
+
+impl Base {
+    /// Returns the queueing delay.
+    fn measure_delay(&mut self, now: Instant, delay: u32) -> f64 {
+        let drift_micros = ((now - self.updated_at).as_secs_f64() * DRIFT * 1e6) as u32;
+        let queue_delay = subtract_delays(delay, self.delay.wrapping_add(drift_micros));
+        match drift_micros {
+            _ if queue_delay < 0.0 => *self = Self { delay, updated_at: now },
+            // Smaller steps would be rounded away.
+            0..100 => {}
+            _ => *self = Self { delay: self.delay.wrapping_add(drift_micros), updated_at: now },
+        }
+        queue_delay.max(0.0)
+    }
+}
+
 /// What the controller knows of one link.
-#[derive(Debug, Default)]
-pub(super) struct Member {
-    /// The lowest one-way delay, and when the clocks' drift was last added to it.
-    base: Option<(u32, Instant)>,
+#[derive(Debug)]
+struct Member {
+    relay: Name,
+    base: Option<Base>,
     rtt: f64,
     demand: Demand,
-    /// The latest report's time and queueing delay.
+    /// The latest sample's time and queueing delay.
     sampled_at: Instant,
     delay: f64,
     active_until: Instant,
-}
-
-impl Member {
-    /// Returns the queueing delay. A link's first sample is taken to have met `common_delay`.
-    fn measure_delay(&mut self, now: Instant, delay: u32, common_delay: f64) -> f64 {
-        let (base, updated_at) = self.base.unwrap_or((delay.wrapping_sub((common_delay * 1e6) as u32), now));
-        let drift_micros = ((now - updated_at).as_secs_f64() * DRIFT * 1e6) as u32;
-        let queue_delay = subtract_delays(delay, base.wrapping_add(drift_micros));
-        self.base = Some(match drift_micros {
-            _ if queue_delay < 0.0 => (delay, now),
-            // Smaller steps would be rounded away.
-            0..100 => (base, updated_at),
-            _ => (base.wrapping_add(drift_micros), now),
-        });
-        queue_delay.max(0.0)
-    }
+    /// When it last lost packets, and how many since the last step.
+    lost_at: Instant,
+    lost_count: u32,
 }
 
 /// The links that have reported lately.
@@ -93,14 +117,19 @@ struct ActiveLinks {
     demands: Vec<Demand>,
     mean_rtt: f64,
     min_delay: f64,
+    /// The packets that they have lost since the last step, or 0 unless most of their relays have lost some lately.
+    lost_count: f64,
 }
 
 #[derive(Debug)]
 pub(super) struct Bottleneck {
-    pub members: Slab<Member>,
-    baseline: Baseline,
+    members: Slab<Member>,
+    /// The base of each relay's last closed link.
+    closed_bases: Vec<(Name, Base)>,
+    competition: Competition,
+    loss: PortLoss,
     estimator: Estimator,
-    /// The least queueing delay of the active links, before `baseline` and `jitter` explain a part of it.
+    /// The least queueing delay of the active links, before the route and `jitter` explain a part of it.
     common_delay: f64,
     /// The time and the queueing delay of the last ping that has measured `jitter`.
     last_ping: (Instant, f64),
@@ -118,13 +147,17 @@ pub(super) struct Bottleneck {
     /// The sum of the rates that `allocation` allows.
     rate: f64,
     allocation: Allocation,
+    /// The lowest share that a link's latest demand may reflect, and since when.
+    low_share: (f64, Instant),
 }
 
 impl Default for Bottleneck {
     fn default() -> Self {
         Self {
             members: Slab::new(),
-            baseline: Baseline::for_port(),
+            closed_bases: Vec::new(),
+            competition: Competition::default(),
+            loss: PortLoss::default(),
             estimator: Estimator::new(MIN_ROUND),
             common_delay: 0.0,
             last_ping: (Instant::ZERO, 0.0),
@@ -138,16 +171,54 @@ impl Default for Bottleneck {
             quiet_time: 0.0,
             rate: 0.0,
             allocation: Allocation::default(),
+            low_share: (0.0, Instant::ZERO),
         }
     }
 }
 
 impl Bottleneck {
+    pub fn add_member(&mut self, relay: Name) -> usize {
+        let (base, rtt, demand, sampled_at, delay, active_until, lost_at, lost_count) = Default::default();
+        self.members.insert(Member { relay, base, rtt, demand, sampled_at, delay, active_until, lost_at, lost_count })
+    }
+
+    pub fn remove_member(&mut self, key: usize) {
+        if let Member { relay, base: Some(base), .. } = self.members.remove(key) {
+            self.closed_bases.retain(|(name, it)| *name != relay && self.stepped_at - it.updated_at < BASE_MEMORY);
+            self.closed_bases.push((relay, base));
+        }
+    }
+
+    /// Returns the queueing delay. A link that is dialed behind a queue has the base of its relay's other links, whose
+    /// clock is the same. Without one that its RTT allows, its first sample is taken to have met the port's queue.
+    fn measure_delay(&mut self, now: Instant, key: usize, delay: u32) -> f64 {
+        let member = &self.members[key];
+        let mut base = member.base.unwrap_or_else(|| {
+            let open_bases = self.members.iter().filter_map(|(_, it)| Some((&it.relay, it.base?)));
+            let mut bases = open_bases.chain(self.closed_bases.iter().map(|(relay, base)| (relay, *base)));
+            let max_delay = member.rtt.max(2.0 * self.common_delay);
+            let inherited = bases.find(|&(relay, base)| {
+                *relay == member.relay
+                    && (MIN_INHERITING_DELAY..max_delay).contains(&subtract_delays(delay, base.delay))
+            });
+            let assumed = Base { delay: delay.wrapping_sub((self.common_delay * 1e6) as u32), updated_at: now };
+            inherited.map_or(assumed, |(_, base)| base)
+        });
+        let queue_delay = base.measure_delay(now, delay);
+        self.members[key].base = Some(base);
+        queue_delay
+    }
+
     /// `delay` is one way, in microseconds, with the offset between the clocks.
     pub fn record_ping(&mut self, now: Instant, key: usize, delay: u32, rtt: Duration) -> Allocation {
         self.members[key].rtt = rtt.as_secs_f64();
-        let delay = self.members[key].measure_delay(now, delay, self.common_delay);
-        if (now - self.last_ping.0).as_secs_f64() >= MIN_PING_INTERVAL && self.delivered_rate <= self.peak_rate / 4.0 {
+        let delay = self.measure_delay(now, key, delay);
+        if !self.competition.is_alone() {
+            // Links that yield report too rarely.
+            (self.members[key].delay, self.members[key].sampled_at) = (delay, now);
+        }
+        let is_load_light = self.delivered_rate <= self.peak_rate / 4.0 && !self.competition.has_recent_competitor(now);
+        if (now - self.last_ping.0).as_secs_f64() >= MIN_PING_INTERVAL && is_load_light && delay < MAX_JITTER_MARGIN {
             let change = (delay - std::mem::replace(&mut self.last_ping, (now, delay)).1).abs();
             // A retransmitted ping has little effect.
             self.jitter += (change.min(3.0 * self.jitter + HOST_DELAY) - self.jitter) / 32.0;
@@ -162,15 +233,19 @@ impl Bottleneck {
     pub fn record_report(
         &mut self,
         now: Instant,
-        (key, demand): (usize, Demand),
+        (key, mut demand): (usize, Demand),
         byte_count: u64,
         delays: Option<Delays>,
     ) -> Allocation {
         self.byte_count += byte_count as f64;
         let Some(delays) = delays else { return self.allocation };
+        let delay = self.measure_delay(now, key, delays.min);
+        // A link that has used a recent share would use a larger one, of which it may not have heard yet.
+        if self.is_limiting() && f64::from(demand.rate) >= FOLLOW_FRACTION * self.low_share.0 * demand.get_weight() {
+            demand.rate = u32::MAX;
+        }
         let member = &mut self.members[key];
-        member.delay = member.measure_delay(now, delays.min, self.common_delay);
-        (member.demand, member.sampled_at, member.active_until) = (demand, now, Instant::NEVER);
+        (member.demand, member.delay, member.sampled_at, member.active_until) = (demand, delay, now, Instant::NEVER);
         self.run_due_step(now);
         let get_two_intervals = |share_rate: u32| 2.0 * PACKET / (f64::from(share_rate) * demand.get_weight());
         let report_interval = self.allocation.share_rate.map_or(UNLIMITED_ACTIVE_TIME, get_two_intervals);
@@ -180,12 +255,17 @@ impl Bottleneck {
         self.allocation
     }
 
+    pub fn record_loss(&mut self, now: Instant, key: usize, packet_count: u32) {
+        let member = &mut self.members[key];
+        (member.lost_at, member.lost_count) = (now, member.lost_count.saturating_add(packet_count));
+    }
+
     pub fn get_estimate(&self) -> BottleneckEstimate {
         BottleneckEstimate {
             delivered_bytes_per_second: self.delivered_rate as u64,
             share_bytes_per_second: self.allocation.share_rate.map(u64::from),
             queue_delay: Duration::from_secs_f64(if self.is_limiting() { self.estimator.queue_delay } else { 0.0 }),
-            is_competing: self.allocation.is_competing,
+            is_competing: self.competition.has_competitor(),
         }
     }
 
@@ -201,8 +281,12 @@ impl Bottleneck {
         let byte_count = std::mem::take(&mut self.byte_count);
         self.stepped_at = now;
         self.delivered_rate += (byte_count - self.delivered_rate * interval) / (interval + round.max(MIN_RATE_MEMORY));
-        self.peak_rate = (self.peak_rate * (-interval / PEAK_RATE_MEMORY).exp()).max(self.delivered_rate);
+        // A port that holds its target has its capacity, which may have fallen.
+        let is_at_target = self.is_limiting() && self.competition.is_alone() && self.quiet_time == 0.0;
+        let memory = if is_at_target { PEAK_RATE_MEMORY / 8.0 } else { PEAK_RATE_MEMORY };
+        self.peak_rate = (self.peak_rate * (-interval / memory).exp()).max(self.delivered_rate);
         let links = self.collect_active_links(now);
+        self.members.iter_mut().for_each(|(_, member)| member.lost_count = 0);
         let train_rate = links.demands.iter().map(|demand| demand.train_rate).filter(|&rate| rate > 0).min();
         self.capacity = match self.is_limiting() {
             true => self.estimator.rate,
@@ -217,14 +301,24 @@ impl Bottleneck {
     }
 
     fn collect_active_links(&self, now: Instant) -> ActiveLinks {
-        let mut members: Vec<_> = self.members.iter().map(|(_, it)| it).filter(|it| now < it.active_until).collect();
+        // A queue that grows or overflows delays the reports, which must not end the limit.
+        let grace_time =
+            if self.competition.is_alone() { 0.0 } else { RELEASE_TIME } + 2.0 * self.estimator.queue_delay;
+        let is_active = |member: &&Member| now - Duration::from_secs_f64(grace_time) < member.active_until;
+        let mut members: Vec<_> = self.members.iter().map(|(_, it)| it).filter(is_active).collect();
         members.sort_by_key(|member| std::cmp::Reverse(member.sampled_at));
         // One link without a queue shows that the others' are their own. Once the port limits, recent samples suffice.
         let max_age = if self.is_limiting() { self.estimator.get_round() / 2.0 } else { f64::INFINITY };
         let recent_count = members.partition_point(|member| (now - member.sampled_at).as_secs_f64() < max_age);
+        let count_relays = |min_lost_at: Instant| {
+            members.iter().filter(|it| it.lost_at >= min_lost_at).map(|it| &it.relay).collect::<BTreeSet<_>>().len()
+        };
+        let has_common_loss = members.iter().any(|it| it.lost_count > 0)
+            && 2 * count_relays(now - LOSS_MEMORY) > count_relays(Instant::ZERO);
         ActiveLinks {
             demands: members.iter().map(|member| member.demand).collect(),
             mean_rtt: members.iter().map(|member| member.rtt).sum::<f64>() / members.len() as f64,
+            lost_count: if has_common_loss { members.iter().map(|it| f64::from(it.lost_count)).sum() } else { 0.0 },
             min_delay: members.iter().take(recent_count.max(2)).map(|it| it.delay).fold(f64::INFINITY, f64::min),
         }
     }
@@ -235,43 +329,47 @@ impl Bottleneck {
         self.high_ping_delay.min(MAX_JITTER_GAIN * self.jitter)
     }
 
-    /// Returns the delay of the port's queue.
-    fn measure_queue(&mut self, now: Instant, common_delay: f64) -> f64 {
-        let rise = common_delay - std::mem::replace(&mut self.common_delay, common_delay);
-        let min = ((common_delay - self.get_jitter_margin()) * 1e6) as u32;
-        let delays = Delays { min, latest_above_min: 0, max_rise: (rise * 1e6) as u32, burst_span: 0 };
-        let sent_at = now - Duration::from_secs_f64(common_delay + self.estimator.get_round());
-        let record = SentRecord { sent_at, ..SentRecord::default() };
-        // The links drain at the same times.
-        self.baseline.start_due_drain(now, &self.estimator);
-        let [in_flight_bytes, peak_bytes] = [self.delivered_rate, self.peak_rate].map(|it| it * 2.0 * MIN_RATE_MEMORY);
-        self.baseline.check_backoff(in_flight_bytes, peak_bytes);
-        let delay = self.baseline.record_report(now, &record, delays, in_flight_bytes, &self.estimator);
-        self.estimator.allowance = self.baseline.get_allowance();
-        delay
+    /// Returns the delay at which the port holds its queue, apart from jitter. It rises as a client's share falls, so
+    /// connectors behind one link converge to equal shares. A report's delay includes the serialization of a packet.
+    fn compute_target(&self, weight: f64) -> f64 {
+        let target = QUEUED_BYTES * weight / self.estimator.rate;
+        let target = target.min(TARGET_KNEE * (1.0 + (target / TARGET_KNEE).ln().max(0.0)));
+        target.max(1.3 * PACKET / self.peak_rate.max(MIN_RATE)).max(self.estimator.get_target())
     }
 
     /// Returns `None` if the port limits nothing. A single link's own controller needs no help.
     fn update_rate(&mut self, now: Instant, links: ActiveLinks, byte_count: f64, interval: f64) -> Option<Allocation> {
-        let ActiveLinks { mut demands, mean_rtt, min_delay } = links;
+        let ActiveLinks { mut demands, mean_rtt, min_delay, lost_count } = links;
         if demands.len() < 2 {
-            self.common_delay = 0.0;
+            (self.common_delay, self.estimator.queue_delay) = (0.0, 0.0);
+            self.competition.stop_competing();
             return None;
         }
-        let (delay, link_count, was_limiting) =
-            (self.measure_queue(now, min_delay), demands.len() as f64, self.is_limiting());
-        let estimator = &mut self.estimator;
+        let (link_count, was_limiting) = (demands.len() as f64, self.is_limiting());
+        if !was_limiting {
+            self.estimator.rate = self.delivered_rate.max(MIN_RATE);
+            self.estimator.delivered_rate = self.estimator.rate;
+        }
+        self.common_delay = min_delay;
+        let target = self.compute_target(demands.iter().map(|demand| demand.get_weight()).sum());
+        let path_delay = self.competition.update_route_delay(min_delay) + (self.get_jitter_margin() - target).max(0.0);
+        let mut margin = path_delay + target - self.estimator.get_target();
+        let (delay, estimator) = ((min_delay - margin).max(0.0), &mut self.estimator);
         let has_unmet_demand = demands.iter().map(|demand| f64::from(demand.rate)).sum::<f64>() > self.rate;
         let may_grow =
             has_unmet_demand && estimator.rate < MAX_LEAD * self.delivered_rate + link_count * MIN_SHARE_RATE;
-        let is_queued = delay > estimator.get_target();
-        self.quiet_time = if is_queued || may_grow { 0.0 } else { self.quiet_time + interval };
-        if self.quiet_time > RELEASE_TIME || !(was_limiting || is_queued) {
+        let is_queued = delay > estimator.get_target() || !self.competition.is_alone();
+        let feedback_time = ANNOUNCEMENT_TIME + 2.0 * mean_rtt + min_delay;
+        let may_be_policed = delay < MAX_POLICER_DELAY && !self.competition.has_recent_competitor(now);
+        let has_loss_burst =
+            self.loss.record_step(now, LossStep { interval, byte_count, lost_count, feedback_time, may_be_policed });
+        let max_rate = self.loss.get_max_rate(now).max(MIN_RATE);
+        let is_capped = max_rate < MAX_LEAD * self.delivered_rate;
+        self.quiet_time = if is_queued || is_capped || may_grow { 0.0 } else { self.quiet_time + interval };
+        if self.quiet_time > RELEASE_TIME || !(was_limiting || is_queued || is_capped) {
             estimator.path_rtt = mean_rtt;
+            self.competition.stop_competing();
             return None;
-        } else if !was_limiting {
-            estimator.rate = self.delivered_rate.max(MIN_RATE);
-            estimator.delivered_rate = estimator.rate;
         }
         let packet_time = PACKET / estimator.rate;
         let round = DAMPING * (mean_rtt + (link_count * packet_time).min(MAX_PACKET_INTERVAL));
@@ -287,22 +385,42 @@ impl Bottleneck {
             was_backlogged: true,
             was_limited: may_grow,
         };
-        estimator.record_sample(&sample, f64::INFINITY);
+        estimator.record_sample(&sample, max_rate);
         estimator.path_rtt = round;
         self.rate = estimator.get_pacing_rate(delay, DAMPING * estimator.get_round()).max(MIN_GAIN * estimator.rate);
-        let is_competing = self.baseline.is_competing();
-        if is_competing {
-            self.rate = self.rate.min(COMPETING_LEAD * self.delivered_rate + link_count * MIN_RATE);
+        self.rate = self.rate.min(max_rate);
+        let step = Step {
+            delay: (min_delay - path_delay).max(0.0),
+            target,
+            feedback_time: mean_rtt + ANNOUNCEMENT_TIME,
+            rate: self.rate,
+            delivered_rate: self.delivered_rate,
+            peak_rate: self.peak_rate,
+            interval,
+            has_loss_burst,
+            min_rate: MIN_RATE.max(link_count * MIN_SHARE_RATE),
+        };
+        if let Some(rate) = self.competition.update_rate(now, step) {
+            self.rate = rate;
             // A link that its kernel holds back for a moment keeps its share.
             demands.iter_mut().for_each(|demand| demand.rate = demand.rate.saturating_mul(3));
+            margin += MAX_ADDED_DELAY;
+        } else if let Some((rate, has_competed)) = self.competition.take_final_rate() {
+            estimator.rate = estimator.rate.max(rate);
+            if has_competed {
+                estimator.start_probing();
+            }
         }
         // The packets of links that pace independently meet at random, and queue by the square root of their number.
-        let noise = self.get_jitter_margin() + 2.0 * link_count.sqrt() * packet_time + HOST_DELAY;
-        tracing::trace!(event = "port_step", link_count, rate = self.rate, delay, estimator = ?self.estimator);
+        let noise = margin + 2.0 * link_count.sqrt() * packet_time + HOST_DELAY;
+        tracing::trace!(event = "port_step", link_count, rate = self.rate, min_delay, path_delay, target, estimator = ?self.estimator, competition = ?self.competition);
+        let share_rate = compute_share_rate(self.rate, &mut demands).max(MIN_SHARE_RATE);
+        if share_rate <= self.low_share.0 || (now - self.low_share.1).as_secs_f64() > 2.0 * (round + min_delay) {
+            self.low_share = (share_rate, now);
+        }
         Some(Allocation {
-            share_rate: Some(compute_share_rate(self.rate, &mut demands).max(MIN_SHARE_RATE) as u32),
+            share_rate: Some(share_rate as u32),
             queue_delay: ((DAMPING * delay + noise) * 1e6) as u32,
-            is_competing,
             ..Allocation::default()
         })
     }
@@ -341,7 +459,7 @@ mod tests {
         let (mut bottleneck, start) = (Bottleneck::default(), Instant::ZERO + Duration::from_secs(100));
         let get_offset = |key: usize| (key as u32).wrapping_mul(0x9000_0000);
         for _ in delays_ms {
-            let key = bottleneck.members.insert(Member::default());
+            let key = bottleneck.add_member("relay".parse().unwrap());
             bottleneck.record_ping(start, key, get_offset(key), Duration::from_millis(20));
         }
         for step in 1..=50 {

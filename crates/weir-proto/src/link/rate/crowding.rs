@@ -8,8 +8,17 @@
 use super::PACKET;
 use crate::Instant;
 
-/// A queue is long from this delay on, and short below half of it.
+/// A queue is long from this delay on.
 const LONG_DELAY: f64 = 0.1;
+/// Lasting loss shows a crowd behind a queue of this length too.
+const MIN_OVERFLOWING_DELAY: f64 = 0.04;
+/// A link that is dialed behind a full queue cannot measure it. Lasting loss with so little in flight needs no delay.
+const MAX_TINY_FLIGHT: f64 = 5.0 * PACKET;
+/// A queue is short only below this fraction of its recent peak, so that TCP's in a small buffer is not.
+const SHORT_FRACTION: f64 = 0.5;
+const MIN_SHORT_DELAY: f64 = 0.005;
+/// For this long after a queue has proved to be Weir's, a standing one starts this law instead of a competition.
+const CROWD_MEMORY: f64 = 30.0;
 /// Longer delays are retransmissions, or need no stronger response.
 const MAX_DELAY: f64 = 3.0 * LONG_DELAY;
 const MAX_CONSTANT_RANGE: f64 = 0.0003;
@@ -65,6 +74,9 @@ pub(super) struct Crowding {
     outlasted_at: Instant,
     /// The queueing delays of the last two reports, the latest first.
     delays: [f64; 2],
+    peak_delay: f64,
+    /// When the law last applied.
+    crowded_at: Instant,
     share: Option<Share>,
 }
 
@@ -94,23 +106,40 @@ impl Crowding {
         let [latest, previous] = self.delays;
         // The kernel's mean lags behind a queue that has just filled.
         let confirming_delay = sample.kernel_rtt.map_or(previous, |rtt| 2.0 * (rtt - sample.path_rtt));
-        if latest.min(confirming_delay) < LONG_DELAY {
-            return false;
-        }
         if let Some(share) = &mut self.share {
             share.window *= if interval > RESPONSE_MARGIN { LOSS_FRACTION } else { 1.0 };
             return true;
         }
-        let is_sudden = (now - self.drained_at).as_secs_f64() < MAX_OWN_QUEUE_AGE
-            && (now - self.outlasted_at).as_secs_f64() > FOREIGN_MEMORY
-            && sample.delivered_rate * latest < MAX_SMALL_FLIGHT;
-        if is_sudden || self.loss_score >= LASTING_LOSS_SCORE {
+        let (delay, flight_bytes) = (latest.min(confirming_delay), sample.delivered_rate * (sample.path_rtt + latest));
+        let is_sudden = delay >= LONG_DELAY && flight_bytes < MAX_SMALL_FLIGHT && self.may_be_own_queue(now);
+        let is_lasting =
+            self.loss_score >= LASTING_LOSS_SCORE && (delay >= MIN_OVERFLOWING_DELAY || flight_bytes < MAX_TINY_FLIGHT);
+        if is_sudden || is_lasting {
             let min_response_time = sample.path_rtt + RESPONSE_MARGIN;
             self.share = Some(Share { window: MIN_WINDOW, min_response_time, queued_at: now });
             self.drained_at = now;
             tracing::debug!(event = "link_crowded", is_sudden, ?sample);
         }
         self.share.is_some()
+    }
+
+    fn may_be_own_queue(&self, now: Instant) -> bool {
+        (now - self.drained_at).as_secs_f64() < MAX_OWN_QUEUE_AGE
+            && (now - self.outlasted_at).as_secs_f64() > FOREIGN_MEMORY
+    }
+
+    /// A queue has outlasted the link's backoff. `refuted_at` is when a drain last emptied such a queue. Returns whether
+    /// this law applies, and the link must not compete.
+    pub fn record_standing_queue(&mut self, now: Instant, refuted_at: Instant, sample: LossSample) -> bool {
+        if refuted_at > self.outlasted_at {
+            self.outlasted_at = Instant::ZERO;
+        }
+        if (now - refuted_at.max(self.crowded_at)).as_secs_f64() < CROWD_MEMORY && self.may_be_own_queue(now) {
+            let min_response_time = sample.path_rtt + RESPONSE_MARGIN;
+            let window = (sample.delivered_rate * min_response_time).clamp(MIN_WINDOW, MAX_SMALL_FLIGHT);
+            self.share.get_or_insert(Share { window, min_response_time, queued_at: now });
+        }
+        self.share.is_some() && (now - self.drained_at).as_secs_f64() < MAX_OWN_QUEUE_AGE
     }
 
     /// `byte_count` bytes have arrived with a queueing delay of at least `delay`.
@@ -123,8 +152,11 @@ impl Crowding {
         self.delays = [delay, self.delays[0]];
         let max_loss = MAX_RANDOM_LOSS * if get_age(self.outlasted_at) < FOREIGN_MEMORY { 2.0 } else { 1.0 };
         self.loss_score = (self.loss_score - max_loss * byte_count / PACKET).max(0.0);
-        self.drained_at = if delay < LONG_DELAY / 2.0 { now } else { self.drained_at };
+        self.peak_delay = (self.peak_delay * (-interval / MAX_OWN_QUEUE_AGE).exp()).max(delay.min(self.delays[1]));
+        let is_short = delay < (SHORT_FRACTION * self.peak_delay).clamp(MIN_SHORT_DELAY, LONG_DELAY);
+        self.drained_at = if is_short { now } else { self.drained_at };
         let Some(share) = &mut self.share else { return };
+        self.crowded_at = now;
         let response_time = share.min_response_time + delay;
         let queued_bytes = share.window * delay / response_time;
         share.queued_at = if queued_bytes > QUEUED_BYTES / 2.0 { now } else { share.queued_at };

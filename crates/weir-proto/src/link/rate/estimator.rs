@@ -9,6 +9,8 @@ const MAX_RATE: f64 = 1e11;
 pub(super) const MIN_ROUND: f64 = 0.02;
 /// The pacing rate is at least this part of the estimated rate.
 const MIN_GAIN: f64 = 0.1;
+/// A competing link may send this much per RTT, whatever it has delivered. More would let a crowd overflow its queue.
+const MIN_COMPETING_BYTES: f64 = 4.0 * PACKET;
 /// The estimate is averaged over this many rounds, and the delivered rate over one.
 const RATE_MEMORY: f64 = 2.0;
 /// The estimate grows to at most this many times the delivered rate.
@@ -268,7 +270,7 @@ impl Estimator {
         }
         if self.allowance > 0.0 && excess < target {
             // Only the kernels' windows limit a competing link.
-            self.rate = self.rate.min(2.0 * self.delivered_rate).max(self.get_initial_rate());
+            self.rate = self.rate.min(2.0 * self.delivered_rate).max(MIN_COMPETING_BYTES / self.get_rtt());
             self.growth = 1.0;
         }
         self.rate = self.rate.min(CAP_LEAD * max_rate).clamp(MIN_RATE, MAX_RATE);

@@ -9,11 +9,13 @@
 mod baseline;
 mod bottleneck;
 mod coarse_burst;
+mod competition;
 mod crowding;
 mod estimator;
 mod loss_limit;
 mod pacer;
 mod port;
+mod port_loss;
 mod spread;
 
 use std::time::Duration;
@@ -327,6 +329,7 @@ impl RateController {
         if let Some(seconds) = self.baseline.start_due_drain(now, estimator) {
             // Links whose pacers all became ready during the pause would refill the queue at once.
             self.pacer.pause(if self.is_port_limited() { seconds } else { 0.0 });
+            self.limit_window_to_probe();
         }
         self.last_sent
     }
@@ -362,12 +365,16 @@ impl RateController {
     }
 
     pub fn apply_allocation(&mut self, now: Instant, allocation: Allocation) {
+        let is_following = self.share_rate.is_finite() && self.estimator.rate >= FOLLOW_FRACTION * self.get_port_rate();
         self.share_rate = allocation.share_rate.map_or(f64::INFINITY, |rate| rate.max(1).into());
+        if is_following && self.share_rate.is_finite() && self.estimator.queue_delay < self.estimator.get_target() {
+            self.estimator.rate = self.estimator.rate.max(CAP_LEAD * self.get_port_rate());
+            self.own_rate = self.estimator.rate;
+        }
         if allocation.share_rate.is_some() {
             (self.crowding, self.baseline.is_crowded) = (Crowding::default(), false);
         }
         self.baseline.port_delay = f64::from(allocation.queue_delay) * 1e-6 + self.crowding.get_slack();
-        self.baseline.is_port_competing = allocation.is_competing;
         let packet_count = f64::from(allocation.initial_window);
         self.initial_window =
             if (1.0..INITIAL_WINDOW).contains(&packet_count) { (packet_count - 0.5) * PACKET } else { f64::INFINITY };
@@ -408,17 +415,20 @@ impl RateController {
         self.loss_limit.count_lost_packets(packet_count);
     }
 
-    /// Checks whether a loss shows a crowded queue. `kernel_rtt` is that of the connection which has had it.
-    pub fn check_crowding(&mut self, now: Instant, kernel_rtt: Option<Duration>) {
+    fn get_crowding_sample(&self, kernel_rtt: Option<Duration>) -> LossSample {
         // Until the first flight has arrived, the delivered rate is a guess.
         let is_measured = (self.last_reported.end_offset - self.start_offset) as f64 > INITIAL_WINDOW_BYTES;
-        let sample = LossSample {
+        LossSample {
             kernel_rtt: kernel_rtt.map(|rtt| rtt.as_secs_f64()),
             // Reports that look like retransmissions let the estimate take in a full queue.
             path_rtt: self.estimator.path_rtt.min(self.pings.rtt.as_secs_f64()),
             delivered_rate: if is_measured { self.estimator.delivered_rate } else { 0.0 },
-        };
-        if self.share_rate.is_infinite() && self.crowding.record_loss(now, sample) {
+        }
+    }
+
+    /// Checks whether a loss shows a crowded queue. `kernel_rtt` is that of the connection which has had it.
+    pub fn check_crowding(&mut self, now: Instant, kernel_rtt: Option<Duration>) {
+        if self.share_rate.is_infinite() && self.crowding.record_loss(now, self.get_crowding_sample(kernel_rtt)) {
             self.baseline.port_delay = self.crowding.get_slack();
             self.pacer.resume(0.0, 0.0);
             self.set_limits(now, self.own_rate);
@@ -486,6 +496,7 @@ impl RateController {
         }
         let previous = std::mem::replace(&mut self.last_reported, *record);
         let (rtt, in_flight_bytes) = ((now - record.sent_at).as_secs_f64(), self.count_in_flight_bytes());
+        let was_competing = self.is_competing();
         let delay = match delays {
             Some(delays) => {
                 // On a narrow link, the session's own traffic can queue that much in both directions.
@@ -498,12 +509,18 @@ impl RateController {
             // The RTT includes the other direction's queue, so it can only show that this one has become shorter.
             None => self.estimator.queue_delay.min(rtt - self.estimator.path_rtt),
         };
+        if !was_competing && self.is_competing() && self.share_rate.is_infinite() {
+            let (refuted_at, sample) = (self.baseline.refuted_at, self.get_crowding_sample(None));
+            if self.crowding.record_standing_queue(now, refuted_at, sample) {
+                self.baseline.stop_competing();
+            }
+        }
         // A step of delay that a kernel may have caused counts once the next report confirms it.
         let is_step = may_be_held && delay > self.estimator.queue_delay + MIN_STEP * self.estimator.get_round();
         self.is_step_pending = is_step && !self.is_step_pending;
         let (delay, delays) =
             if self.is_step_pending { (self.estimator.queue_delay, None) } else { (delay.max(0.0), delays) };
-        if self.is_competing() {
+        if self.is_competing() || self.share_rate.is_finite() {
             self.loss_limit.lift_cap();
         }
         self.estimator.allowance = self.baseline.get_allowance();
@@ -560,6 +577,13 @@ impl RateController {
         self.window = estimator.rate.min(max_rate) * (feedback_delay + queue_delay) + PACKET + self.pacer.get_sizes().1;
         let delivered_bytes = (self.last_reported.end_offset - self.start_offset) as f64;
         self.window = self.window.min(self.initial_window.min(estimator.get_unconfirmed_window()) + delivered_bytes);
+        self.limit_window_to_probe();
+    }
+
+    fn limit_window_to_probe(&mut self) {
+        if self.baseline.is_checking_competitor() {
+            self.window = 1.0;
+        }
     }
 }
 

@@ -6,9 +6,10 @@
 use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
+use weir_directory::Name;
 
 use super::{
-    bottleneck::{Bottleneck, BottleneckEstimate, Member},
+    bottleneck::{Bottleneck, BottleneckEstimate},
     spread::UsageTable,
 };
 use crate::{
@@ -30,10 +31,10 @@ impl Port {
         [&self.outbound, &self.inbound].map(|bottleneck| bottleneck.lock().get_estimate())
     }
 
-    pub(in crate::link) fn add_link(&self) -> PortMembership {
+    pub(in crate::link) fn add_link(&self, relay: &Name) -> PortMembership {
         let [inbound, outbound] = [&self.inbound, &self.outbound].map(|bottleneck| Membership {
             bottleneck: bottleneck.clone(),
-            key: bottleneck.lock().members.insert(Member::default()),
+            key: bottleneck.lock().add_member(relay.clone()),
             demand: Demand::default(),
         });
         PortMembership {
@@ -75,6 +76,10 @@ impl Membership {
         self.bottleneck.lock().record_ping(now, self.key, delay, min_rtt)
     }
 
+    pub fn record_loss(&self, now: Instant, packet_count: u32) {
+        self.bottleneck.lock().record_loss(now, self.key, packet_count);
+    }
+
     pub fn record_report(&self, now: Instant, byte_count: u64, delays: Option<Delays>) -> Allocation {
         self.bottleneck.lock().record_report(now, (self.key, self.demand), byte_count, delays)
     }
@@ -82,6 +87,6 @@ impl Membership {
 
 impl Drop for Membership {
     fn drop(&mut self) {
-        self.bottleneck.lock().members.remove(self.key);
+        self.bottleneck.lock().remove_member(self.key);
     }
 }

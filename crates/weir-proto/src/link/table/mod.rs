@@ -306,7 +306,7 @@ impl<T: Copy> LinkTable<T> {
     pub(crate) fn dial(&mut self, now: Instant, dial: Dial, options: LinkOptions) -> LinkId {
         let peer = Peer { name: dial.relay.clone(), role: Role::Relay, signed_credential: None };
         let id = self.insert_link(now, peer, Some(dial.clone()), options);
-        self.links[id].bulk.port = self.port.as_ref().map(|port| Box::new(port.add_link()));
+        self.links[id].bulk.port = self.port.as_ref().map(|port| Box::new(port.add_link(&dial.relay)));
         self.actions.push_back(Action::Dial(id, Connection::Interactive, Box::new(dial)));
         id
     }

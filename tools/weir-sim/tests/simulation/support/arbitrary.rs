@@ -65,7 +65,7 @@ pub fn draw_frame(rng: &mut StdRng) -> Vec<u8> {
         silence_ms: first as u32,
         retry_after_ms: second as u32,
     };
-    let frame = match rng.random_range(0..25) {
+    let frame = match rng.random_range(0..26) {
         0 => Frame::Welcome { token: first, worker_index: second as u8, worker_count: third as u8 },
         1 => Frame::Close(CloseReason::Unavailable { retry_after_ms: first as u32 }),
         2 => Frame::Ping { sent_at: first, heartbeat_ms: second as u32 },
@@ -111,6 +111,7 @@ pub fn draw_frame(rng: &mut StdRng) -> Vec<u8> {
             initial_window: third as u8,
         }),
         24 => Frame::Spread { account: AccountId(second), percent: first as u16 },
+        25 => Frame::LostPackets { count: first as u32 },
         18 => Frame::ConnectionRequest { count: first as u8 },
         15 => Frame::Padding,
         16 => Frame::Gossip { is_last: flag, fragment: &bytes },
