@@ -3,7 +3,10 @@
 mod support;
 
 use std::{
-    sync::{Arc, Mutex},
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -165,4 +168,50 @@ async fn only_a_target_that_demands_a_login_gets_the_retry_of_a_rejected_passwor
     for _ in 0..2 {
         dial_node(&dialer, &[PROXY_TARGET]).await.unwrap();
     }
+}
+
+/// Starts a proxy that answers a request without a password with `refusal`, and rejects the first `rejection_count` passwords.
+async fn start_proxy_without_challenge(refusal: &'static str, rejection_count: usize) -> (Mock, Arc<AtomicUsize>) {
+    let (node, login_count) = (start_node().await.address, Arc::<AtomicUsize>::default());
+    let shared_count = login_count.clone();
+    let mock = start_mock(move |mut stream| {
+        let login_count = shared_count.clone();
+        async move {
+            if !read_head(&mut stream).await?.contains("Proxy-Authorization: Basic") {
+                return stream.write_all(refusal.as_bytes()).await;
+            }
+            if login_count.fetch_add(1, Relaxed) < rejection_count {
+                return stream.write_all(CHALLENGE.as_bytes()).await;
+            }
+            stream.write_all(b"HTTP/1.1 200 OK\r\n\r\n").await?;
+            forward_stream(stream, node).await
+        }
+    });
+    (mock.await, login_count)
+}
+
+#[tokio::test]
+async fn domain_account_uses_basic_after_status_407_without_a_scheme_but_not_after_403() {
+    for account in ["CORP%5Cada", "ada%40corp.example"] {
+        // A proxy with NTLM may forbid a target before it asks for a login.
+        for (refusal, is_sent) in [("HTTP/1.1 407 Denied\r\n\r\n", true), ("HTTP/1.1 403 Denied\r\n\r\n", false)] {
+            let (mock, login_count) = start_proxy_without_challenge(refusal, 0).await;
+            let dialer = build_dialer(ModeSetting::Proxy, Some(format!("{account}:secret@{}", mock.address)));
+            let is_connected = dial_node(&dialer, &[PROXY_TARGET]).await.is_ok();
+            assert_eq!([is_connected, login_count.load(Relaxed) > 0], [is_sent; 2], "{account}: {refusal}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn rejected_password_is_retried_however_the_proxy_refuses_a_request_without_it() {
+    let check_retry = async |refusal: &'static str| {
+        let (mock, login_count) = start_proxy_without_challenge(refusal, 1).await;
+        let dialer = build_dialer(ModeSetting::Proxy, Some(format!("ada:secret@{}", mock.address)));
+        assert!(dial_node(&dialer, &[PROXY_TARGET]).await.is_err() && login_count.load(Relaxed) == 1, "{refusal:?}");
+        tokio::time::sleep(FIRST_LOGIN_RETRY_DELAY).await;
+        assert!(dial_node(&dialer, &[PROXY_TARGET]).await.is_ok(), "no retry after {refusal:?}");
+    };
+    let refusals = ["HTTP/1.1 302 Login\r\n\r\n", "HTTP/1.1 403 Denied\r\n\r\n", "HTTP/1.1 200 OK\r\n\r\n<html>", ""];
+    join_all(refusals.map(check_retry)).await;
 }

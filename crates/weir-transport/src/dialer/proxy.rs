@@ -96,12 +96,15 @@ impl Proxy {
                 Err(error) => error,
             };
             is_challenged = true;
-            // Some proxies refuse a request without a password, and send no challenge.
-            if is_probe && matches!(error, DialError::ProxyRefused { status: 401 | 403, .. }) {
+            // Some proxies answer a request without a password with no challenge, such as with a login page or a close.
+            if is_probe && !matches!(error, DialError::ProxyAuthentication { .. } | DialError::TimedOut { .. }) {
                 stream = reconnect().await?;
                 continue;
             }
             let DialError::ProxyAuthentication { schemes: offered, .. } = &error else { return Err(error) };
+            // A proxy that demands a login and names no scheme has none but Basic, which needs no challenge.
+            let offered =
+                if offered.is_empty() && !has_token && scheme.is_none() { &vec![BASIC.into()] } else { offered };
             self.schemes.lock().expect("no code panics while it holds the schemes").clone_from(offered);
             may_use_kerberos &= !has_scheme(&schemes, NEGOTIATE);
             // A password that one scheme has rejected is not sent by another, which would count against its account twice.
