@@ -28,10 +28,7 @@ pub async fn serve_attempt(session: Arc<DeviceContext>, attempt: Attempt) {
     match open_stream(&session, attempt).await {
         Ok(()) => session.splicer.lock().accept_attempt(attempt),
         // The mirror of an earlier connection with these addresses is still open, or the SYN was a late duplicate.
-        Err(error) if error.kind() == io::ErrorKind::AddrNotAvailable => {
-            session.splicer.lock().forget_attempt(attempt);
-            _ = spawn_blocking(move || probe_mirror(attempt)).await;
-        }
+        Err(error) if error.kind() == io::ErrorKind::AddrNotAvailable => session.splicer.lock().forget_attempt(attempt),
         Err(error) => {
             tracing::debug!(event = "tun_connection_refused", address = %attempt.key.remote, %error);
             session.splicer.lock().refuse_attempt(attempt);
@@ -60,9 +57,9 @@ async fn open_stream(session: &DeviceContext, attempt: Attempt) -> io::Result<()
 
 /// Makes the mirror of an earlier connection send a keepalive probe. A connecting application answers it with a reset,
 /// which frees the addresses for its next SYN. A firewall would drop that SYN if it were passed to the mirror instead.
-fn probe_mirror(attempt: Attempt) {
-    has_own_socket(attempt.mirror, |socket| {
-        socket.peer_addr().is_ok_and(|peer| peer.as_socket() == Some(attempt.key.remote))
+fn probe_mirror(mirror: SocketAddr, remote: SocketAddr) {
+    has_own_socket(mirror, |socket| {
+        socket.peer_addr().is_ok_and(|peer| peer.as_socket() == Some(remote))
             && socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(Duration::from_secs(1))).is_ok()
     });
 }
@@ -89,10 +86,14 @@ async fn open_mirror(session: &DeviceContext, attempt: Attempt) -> io::Result<Tc
         let is_port_taken =
             |result: &io::Result<_>| result.as_ref().is_err_and(|it| it.kind() == io::ErrorKind::AddrInUse);
         let (mirror, result) = results.find(|(_, result)| !is_port_taken(result)).ok_or(io::ErrorKind::AddrInUse)?;
-        let socket = result?;
+        // If an earlier connection holds `mirror`, the application's reset must reach that one.
         if mirror != attempt.mirror {
             splicer.move_mirror(attempt, mirror);
         }
+        if result.as_ref().is_err_and(|it| it.kind() == io::ErrorKind::AddrNotAvailable) {
+            spawn_blocking(move || probe_mirror(mirror, attempt.key.remote));
+        }
+        let socket = result?;
         splicer.announce_mirror(attempt);
         socket
     };

@@ -128,6 +128,22 @@ fn privileged_source_port_works_beside_listeners_on_its_mirror_ports() {
 }
 
 #[test]
+fn privileged_source_port_returns_to_a_mirror_port_that_an_earlier_connection_holds() {
+    require_lab!();
+    let (deployment, client) = start_site();
+    let (_helper, listener) = (start_helper(&client), listen_on_all_addresses(&deployment.connector.host, 80));
+    let (address, mut services) = (resolve_address(&client, "app.corp.example", 80), Vec::new());
+    for index in [1, 2, 1, 2] {
+        let _local_listener = listen_on_all_addresses(&client.host, 859 + 1024 * index);
+        let started_at = std::time::Instant::now();
+        connect_from_port(&client, 859, address).write_all(b"request").unwrap();
+        assert!(started_at.elapsed().as_secs() < 12, "connection {}: {:?}", services.len(), started_at.elapsed());
+        services.push(listener.accept().unwrap().0);
+        assert_eq!(io::read_to_string(services.last().unwrap()).unwrap(), "request");
+    }
+}
+
+#[test]
 fn source_port_of_a_connection_that_its_service_keeps_open_is_reused_before_the_next_probe() {
     require_lab!();
     let (deployment, client) = start_site();
