@@ -17,9 +17,7 @@ use anyhow::{Context, Result};
 use rustix::{
     event::{PollFd, PollFlags, poll},
     io::retry_on_intr,
-    process::{
-        Pid, PidfdFlags, Signal, WaitOptions, getpgid, kill_process_group, pidfd_open, test_kill_process_group, waitpid,
-    },
+    process::{Pid, PidfdFlags, Signal, WaitOptions, kill_process_group, pidfd_open, test_kill_process_group, waitpid},
 };
 
 use crate::logging;
@@ -78,7 +76,8 @@ pub fn run_monitor(process_group: i32) -> Result<ExitCode> {
     loop {
         // As a container's first process, this one also inherits orphans that are not the connector's.
         while let Some(pid) = find_exited_child() {
-            let is_connector = getpgid(Some(pid)) == Ok(process_group);
+            // SAFETY: it takes no pointer. The result is 0 for a group outside this PID namespace, which rustix forbids.
+            let is_connector = unsafe { libc::getpgid(pid.as_raw_pid()) } == process_group.as_raw_pid();
             if let Ok(Some((_, status))) = waitpid(Some(pid), WaitOptions::NOHANG)
                 && is_connector
             {

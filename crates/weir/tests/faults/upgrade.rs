@@ -352,3 +352,17 @@ fn the_monitor_exits_with_the_code_of_the_connector_and_not_that_of_a_later_chil
     monitor.send_signal(Signal::CONT);
     assert_eq!(monitor.wait_for_exit().code(), Some(3));
 }
+
+#[test]
+fn the_monitor_reaps_a_child_whose_process_group_is_outside_its_pid_namespace() {
+    if weir_lab::should_skip_test() {
+        return;
+    }
+    // The second child stays in the group of `unshare`. The connector exits once the monitor has reaped that child.
+    let script = "sh -c 'until grep -qs weir-monitor /proc/1/comm; do sleep 0.01; done' & \
+                  setsid sh -c \"while [ -e /proc/$! ]; do sleep 0.01; done; sleep 0.1; exit 3\" & \
+                  until kill -0 -$! 2>/dev/null; do sleep 0.01; done; exec \"$0\" connector monitor $!";
+    let mut command = Command::new("unshare");
+    command.args(["--pid", "--kill-child", "--mount-proc", "sh", "-c", script, BINARY]);
+    assert_eq!(Process::spawn(&mut command).wait_for_exit().code(), Some(3));
+}
