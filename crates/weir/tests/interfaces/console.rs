@@ -6,12 +6,13 @@ use std::{
     net::{Ipv4Addr, TcpStream},
     os::unix::fs::PermissionsExt,
     process::{Command, Stdio},
-    time::{Duration, UNIX_EPOCH},
+    time::{Duration, Instant, UNIX_EPOCH},
 };
 
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use tungstenite::WebSocket;
+use weir_enrollment::api::REPORT_INTERVAL;
 
 use super::fixture::*;
 use crate::support::*;
@@ -172,14 +173,22 @@ fn operator_finds_a_session_and_revokes_its_user_by_keyboard() {
     browser.open_page(&format!("{home}people?q=client"), "Log in");
     browser.activate_element("API token", token);
     browser.wait_for_page("People");
-    browser.activate_element(search_label, "CLIENT-");
-    browser.wait_for_page("client-0");
-    // A connector does not report a session while a busy machine stalls it.
-    wait_until("the path has three relays, and each of its four links has a delay", || {
-        let text = browser.open_page(&format!("{home}people/client-0"), "client-0");
-        let relay_count = browser.evaluate_text("String(document.querySelectorAll('.path a[href*=relay-]').length)");
-        let delay_count = browser.evaluate_text("document.querySelector('.path').innerText").matches(" ms").count();
-        relay_count == "3" && delay_count == 4 && text.contains("Round trip")
+    // A connector does not report a session while a busy machine stalls it. The search is repeated only if the page
+    // lacks the path and a report may have lacked the session. Two reports are `REPORT_INTERVAL` apart.
+    let text = wait_for_value("the search finds a session", || {
+        let has_session = || fixture.network.run_admin(&["sessions"]).contains("client-0");
+        let (started_at, had_session) = (Instant::now(), has_session());
+        browser.activate_element(search_label, "CLIENT-");
+        let text = browser.wait_for_page("client-0");
+        let has_path = browser.evaluate_text("String(document.querySelector('.path') != null)") == "true";
+        let is_session_certain = had_session && has_session() && started_at.elapsed() < REPORT_INTERVAL / 2;
+        (has_path || is_session_certain).then_some(text)
+    });
+    let relay_count = browser.evaluate_text("String(document.querySelectorAll('.path a[href*=relay-]').length)");
+    assert!(relay_count == "3" && text.contains("Round trip"), "{text}");
+    wait_until("each of the four links has a delay", || {
+        browser.open_page(&format!("{home}people/client-0"), "client-0");
+        browser.evaluate_text("document.querySelector('.path').innerText").matches(" ms").count() == 4
     });
 
     let urls = browser.list_event_values("Network.requestWillBeSent", "/request/url");
