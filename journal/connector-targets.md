@@ -79,7 +79,7 @@ A name that matches only a wildcard is now also a request for its address.
 | Question | Decision |
 |---|---|
 | Is a subnet more specific than a wildcard? | Always. Comparing it with `allowed_networks` would spare a site-wide subnet, and would admit the alias wherever the two are equal |
-| A listed name, or a `target` | Checked against single addresses only ([exclusion-bypass](bugs/exclusion-bypass.md)) |
-| An address at another site | Checked. Clients resolve addresses without a site too |
+| A listed name, or a `target` | Checked against the single addresses of its own site only ([exclusion-bypass](bugs/exclusion-bypass.md)) |
+| An address at another site | Checked for a wildcard's names. Clients resolve addresses without a site too |
 | A name with several addresses | Those that remain are dialed |
 | An exclusion after the open | The session keeps the address, and resets the stream. A successor reads it from the socket |

@@ -204,10 +204,8 @@ impl Targets {
     /// Records that the stream `key` is connected to `address`.
     pub fn watch_address(&self, now: Instant, session: &mut ConnectorSession, key: StreamKey, address: SocketAddr) {
         let Some(report) = session.engine().describe_stream(now, key) else { return };
-        let get_flags = |it: &ServiceTarget| (it.address.is_some(), it.dialer.target.address.is_some());
-        let (is_target, has_local_target) =
-            self.table.read().services.get(&report.service).map_or((false, false), get_flags);
-        session.watch_resolved_address(now, key, DialedAddress { address, is_target, has_local_target });
+        let is_target = self.table.read().services.get(&report.service).is_some_and(|it| it.address.is_some());
+        session.watch_resolved_address(now, key, DialedAddress { address, is_target });
     }
 
     /// Returns the reason if the stream must be refused.
@@ -235,7 +233,7 @@ impl Targets {
         }
         // The table can be newer than the directory that authorized the stream.
         let is_name_unlisted = destination.is_some_and(|it| entry.is_name_unlisted(service, it));
-        let scope = ExclusionScope::select(address.is_some(), dialer.target.address.is_some(), is_name_unlisted);
+        let scope = ExclusionScope::select(address.is_some(), is_name_unlisted);
         let policy = policy.map(|policy| policy.with_scope(scope));
         let (address, dialer) = (entry.select_address(service, address.as_ref(), destination), dialer.clone());
         let is_own_name = destination.is_none_or(|it| it.to_service_name().as_ref() == Some(service));

@@ -1,7 +1,7 @@
 //! Applies the policy to the address that a stream's name or target resolves to.
 //!
 //! The site's DNS can give any host another name, so a wildcard must not reach an address that its user could not ask for.
-//! A listed name or a target is one host. It is more specific than a subnet, and not than an entry for that very address.
+//! A listed name or a target is one host. It is more specific than a subnet, and not than its site's entry for that address.
 
 use std::{collections::BTreeMap, net::SocketAddr, sync::Arc};
 
@@ -20,8 +20,6 @@ pub struct DialedAddress {
     pub address: SocketAddr,
     /// An operator has chosen it, so no subnet excludes it.
     pub is_target: bool,
-    /// The connector's own file has a target for the stream's service.
-    pub has_local_target: bool,
 }
 
 /// The entries of denied services that exclude an address.
@@ -29,19 +27,13 @@ pub struct DialedAddress {
 pub enum ExclusionScope {
     /// For a name that matches only a wildcard.
     Subnets,
-    /// For a listed name, and for a target of the topology.
-    SingleAddresses,
-    /// For a target of the connector's file. Another site may use the same address for another host.
+    /// For a listed name or a target. Another site may use the same address for another host.
     OwnSiteAddresses,
 }
 
 impl ExclusionScope {
-    pub fn select(is_target: bool, has_local_target: bool, is_name_unlisted: bool) -> Self {
-        match is_target {
-            true if has_local_target => Self::OwnSiteAddresses,
-            false if is_name_unlisted => Self::Subnets,
-            _ => Self::SingleAddresses,
-        }
+    pub fn select(is_target: bool, is_name_unlisted: bool) -> Self {
+        if is_name_unlisted && !is_target { Self::Subnets } else { Self::OwnSiteAddresses }
     }
 }
 
@@ -63,15 +55,14 @@ impl AddressPolicy {
     /// Returns `false` if an entry in the policy's scope gives `address` to a service that the client may not use.
     pub fn allows_address(&self, address: SocketAddr) -> bool {
         let get_site = |name: &Name| self.directory.contents().services.get(name.as_str()).map(|it| &it.site);
-        let find_listing_service = || self.directory.find_single_address(address, self.protocol);
         let service = match self.scope {
             ExclusionScope::Subnets => {
                 let destination = Destination::from_address(address.ip(), Some(address.port()));
                 self.directory.find_host(&destination.with_protocol(self.protocol)).ok().flatten()
             }
-            ExclusionScope::SingleAddresses => find_listing_service(),
             ExclusionScope::OwnSiteAddresses => {
-                find_listing_service().filter(|name| get_site(name) == get_site(&self.service))
+                let service = self.directory.find_single_address(address, self.protocol);
+                service.filter(|name| get_site(name) == get_site(&self.service))
             }
         };
         service.is_none_or(|service| self.allows_service(service))
@@ -138,7 +129,7 @@ impl ConnectorSession {
     }
 
     pub(super) fn enforce_address_policy(&mut self, now: Instant, key: StreamKey) {
-        let Some(&DialedAddress { address, is_target, has_local_target }) = self.resolved_addresses.get(&key) else {
+        let Some(&DialedAddress { address, is_target }) = self.resolved_addresses.get(&key) else {
             return;
         };
         let Some(policy) = self.create_address_policy(key) else { return };
@@ -149,10 +140,7 @@ impl ConnectorSession {
             return;
         }
         let is_name_unlisted = !is_target && name.is_some_and(|it| !policy.lists_name(&stream.service, it));
-        if !policy
-            .with_scope(ExclusionScope::select(is_target, has_local_target, is_name_unlisted))
-            .allows_address(address)
-        {
+        if !policy.with_scope(ExclusionScope::select(is_target, is_name_unlisted)).allows_address(address) {
             self.engine.end_stream(now, key, Outcome::Reset(Reason::AddressNotAllowed));
         }
     }

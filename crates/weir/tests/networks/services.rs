@@ -180,19 +180,19 @@ fn alias_below_a_wildcard_does_not_reach_an_excluded_address() {
     ";
     add_services(&deployment, services);
     let (client, site) = (deployment.start_client("laptop"), &deployment.connector);
-    for host in ["alias.plant.example", "listed.example"] {
-        assert_eq!(open_socks(&client, host, 80).err(), Some(NOT_ALLOWED_CODE), "{host}");
-    }
-    for (host, port, expected) in
-        [("alias.plant.example", 5000, "10.20.0.9 5000"), ("both.plant.example", 80, "10.20.0.2 80")]
-    {
+    assert_eq!(open_socks(&client, "alias.plant.example", 80).err(), Some(NOT_ALLOWED_CODE));
+    for (host, port, expected) in [
+        ("alias.plant.example", 5000, "10.20.0.9 5000"),
+        ("both.plant.example", 80, "10.20.0.2 80"),
+        ("listed.example", 80, "10.20.0.9 80"),
+    ] {
         assert_dialed(open_socks(&client, host, port).unwrap(), expected);
     }
 
     let output = read_output(&mut client.create_command(&["forward", "add", "alias.plant.example:80/udp", "0"]));
     let socket = client.host.run(|| std::net::UdpSocket::bind("127.0.0.1:0").unwrap());
     socket.send_to(b"a", output.split(' ').next().unwrap()).unwrap();
-    let refusal = &site.wait_for_events("stream_refused", 3)[2];
+    let refusal = &site.wait_for_events("stream_refused", 2)[1];
     assert_eq!(refusal["destination"], "alias.plant.example:80/udp");
     assert_eq!(refusal["reason"], "address_not_allowed");
 
@@ -228,9 +228,11 @@ fn listed_name_and_target_do_not_reach_an_address_that_a_denied_service_lists() 
         create_service("by-address", "site", 5000, "hosts = ['10.40.0.1']\ntarget = '10.20.0.9'"),
         create_service("by-name", "site", 5000, "hosts = ['*.front.example']\ntarget = 'listed.example'"),
         create_service("bare", "site", 5000, "target = '10.20.0.9'"),
-        create_service("valves", "restricted", 5000, "hosts = ['10.20.0.8/30']"),
+        create_service("valves", "site", 5000, "hosts = ['10.20.0.8/30']"),
     ];
     add_services(&deployment, &services.concat());
+    let allowed = "['listed', 'by-address', 'by-name', 'bare']";
+    replace_in_topology(&deployment, "sites = ['site']", &format!("services = {allowed}"));
     let (client, site) = (deployment.start_client("laptop"), &deployment.connector);
     let hosts = ["listed.example", "listed.weir", "10.40.0.1", "a.front.example", "by-name.weir", "bare.weir"];
     // One host is more specific than a subnet.
@@ -246,15 +248,16 @@ fn listed_name_and_target_do_not_reach_an_address_that_a_denied_service_lists() 
     socket.send_to(b"a", output.split(' ').next().unwrap()).unwrap();
     assert_eq!(site.wait_for_events("stream_refused", hosts.len() + 1)[hosts.len()]["reason"], "address_not_allowed");
 
-    // In the connector's own file, the address means a host of its site.
     let config = fs::read_to_string(&site.config).unwrap();
     fs::write(&site.config, config + "connector.services.bare = '10.20.0.9:5000'\n").unwrap();
     allow_networks(&deployment, "['10.20.0.0/16']");
-    assert_dialed(open_socks(&client, "bare.weir", 5000).unwrap(), "10.20.0.9 5000");
-    let allowed = "['listed', 'by-address', 'by-name', 'bare']";
-    replace_in_topology(&deployment, "sites = ['site']", &format!("services = {allowed}"));
-    replace_in_topology(&deployment, "name = 'valves'\nsite = 'restricted'", "name = 'valves'\nsite = 'site'");
     assert_eq!(open_socks(&client, "bare.weir", 5000).err(), Some(NOT_ALLOWED_CODE));
+
+    // Another site may have its own host at that address.
+    let [at_own_site, at_other_site] = ["site", "restricted"].map(|it| format!("name = 'valves'\nsite = '{it}'"));
+    replace_in_topology(&deployment, &at_own_site, &at_other_site);
+    hosts.iter().for_each(|host| assert_dialed(open_socks(&client, host, 5000).unwrap(), "10.20.0.9 5000"));
+    replace_in_topology(&deployment, &at_other_site, &at_own_site);
     replace_in_topology(&deployment, allowed, "['listed', 'by-address', 'by-name', 'bare', 'valves']");
     hosts.iter().for_each(|host| assert_dialed(open_socks(&client, host, 5000).unwrap(), "10.20.0.9 5000"));
 }
@@ -278,17 +281,25 @@ fn exclusion_of_a_single_address_resets_the_streams_of_listed_names_and_targets(
     ";
     add_services(&deployment, services);
     let (client, site) = (deployment.start_client("laptop"), &deployment.connector);
-    let _listener = site.host.run(|| TcpListener::bind("0.0.0.0:6000").unwrap());
+    let listener = site.host.run(|| TcpListener::bind("0.0.0.0:6000").unwrap());
     let open_streams = || ["listed.example", "listed.weir", "targeted.weir"].map(|it| open_socks(&client, it, 6000));
     let inherited = open_streams();
     read_output(&mut site.create_command(&["connector", "upgrade"]));
-    let streams = [inherited, open_streams()];
+    let mut streams = Vec::from_iter([inherited, open_streams()].into_iter().flatten().map(Result::unwrap));
+    thread::spawn(move || {
+        for socket in listener.incoming().flatten() {
+            thread::spawn(move || io::copy(&mut &socket, &mut &socket));
+        }
+    });
+    replace_in_topology(&deployment, "sites = ['site']", "services = ['listed', 'targeted']");
     add_services(
         &deployment,
         "[[service]]\nname = 'valves'\nsite = 'restricted'\nhosts = ['10.20.0.9']\nport = 6000\n",
     );
-    for stream in streams.into_iter().flatten() {
-        assert_eq!(io::read_to_string(stream.unwrap()).unwrap_err().kind(), io::ErrorKind::ConnectionReset);
+    streams.iter_mut().for_each(|stream| assert_echo(stream, b"the address is listed at another site"));
+    replace_in_topology(&deployment, "name = 'valves'\nsite = 'restricted'", "name = 'valves'\nsite = 'site'");
+    for stream in streams {
+        assert_eq!(io::read_to_string(stream).unwrap_err().kind(), io::ErrorKind::ConnectionReset);
     }
 }
 
