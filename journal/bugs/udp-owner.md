@@ -14,16 +14,15 @@ sender. TCP is not affected, because a connection's four addresses belong to one
 list the sockets with the source port, at a flow's start and then at most every 10 ms, and refuse it if one is another user's.
 
 **Listeners.** A socket at 127.0.0.2 may have the port of one at 127.0.0.1, and can choose that source by `IP_PKTINFO`. So the attack needed
-no program of the technician: the forward's own port vouched for the datagram. So did any mDNS or SSDP listener. Both kinds are now refused.
-`sock_diag` does not report `SO_REUSEADDR`, so the client tries to bind the address. That costs a program which sends from a fixed,
-shared port without `connect`, and CHANGELOG.md has the step. Every configuration still starts.
+no program of the technician: the forward's own port vouched for the datagram. The client's own ports are now refused. Any mDNS or SSDP listener
+still vouches: refusing those also [refused ordinary programs](fixed-udp-port.md).
 
 **What remains,** by the trusted socket:
 
 | Socket | Another user can send from its port |
 |---|---|
 | At the wildcard address without `SO_REUSEADDR`, as after a plain `sendto`, or at a privileged port | Not while it is open |
-| Connected to the forward, bound to one address, or with `SO_REUSEADDR` at an ephemeral port | Yes, if that user's socket closes before the list is read, or within the 10 ms |
+| Connected to the forward, bound to one address, or with `SO_REUSEADDR` | Yes, if that user's socket closes before the list is read, or within the 10 ms |
 
 **Why an unprivileged process cannot close it.** The loopback device detaches a packet from its socket, and the kernel counts no datagrams that a
 UDP socket has sent. After the other user's socket has closed, the first datagram and the socket tables are the same as if the trusted socket
@@ -45,4 +44,4 @@ UDP forward, as the released manual describes, then did not start at all, and wh
 
 **Tests.** In `networks::tun::flows`, `another_user_cannot_send_from_a_shared_udp_port` and `another_user_cannot_send_from_the_port_of_a_listener` cover
 the fixed parts, and `forward_accepts_the_users_own_sockets` the programs that must keep working. `known_issues::forward_refuses_the_datagram_of_another_users_closed_socket`
-sends from the port of a connected socket, and is expected to fail.
+sends from the port of a connected socket, `known_issues::forward_refuses_the_datagram_of_another_user_from_a_shared_port` from that of one with `SO_REUSEADDR`, and both are expected to fail.

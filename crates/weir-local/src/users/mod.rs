@@ -96,8 +96,8 @@ impl UserPolicy {
         self.find_socket_owner(Protocol::Udp, local, remote)
     }
 
-    /// A datagram does not name its socket, so it counts as another user's if one has its source port too. A
-    /// listener is no evidence of a sender.
+    /// A datagram does not name its socket, so it counts as another user's if one has its source port too. The
+    /// client's own listener is no evidence of a sender.
     pub(crate) fn infer_sender(&self, local: SocketAddr, remote: SocketAddr) -> Owner {
         match (self.find_receiver(local, remote), &self.finder) {
             #[cfg(target_os = "linux")]
