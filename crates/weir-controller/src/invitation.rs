@@ -184,8 +184,8 @@ impl Transaction<'_> {
         let (mut tokens, mut seed_ids) = (Vec::new(), BTreeSet::new());
         for request in requests {
             let (name, kind) = (request.name, request.kind);
-            let groups =
-                group_names.get_names(request.groups.as_deref().or(self.find_groups(name)).unwrap_or_default());
+            let groups = request.groups.as_deref().or(self.find_deferred_groups(name)).or(self.find_groups(name));
+            let groups = group_names.get_names(groups.unwrap_or_default());
             let (invitation, secret, is_repeated) = self.create_invitation(request, terms, &source)?;
             let device = invitation.device.as_ref().map(|device| format!(", device {device}")).unwrap_or_default();
             let detail = format!("{} {}", kind.as_str(), join_names(&groups)).trim_end().to_owned() + &device;
@@ -261,10 +261,18 @@ impl Transaction<'_> {
         names
     }
 
+    /// Returns the groups that `name` would have already if the log were complete. Its next token keeps them.
+    fn find_deferred_groups(&self, name: &Name) -> Option<&[GroupId]> {
+        let is_incomplete = self.is_recent(self.marks.incomplete_at);
+        let account = self.get_account(name).filter(|it| is_incomplete && it.devices.is_empty())?;
+        account.invitations.iter().rev().find_map(|it| it.groups.as_deref())
+    }
+
     fn add_invitation(&mut self, name: &Name, kind: Kind, mut invitation: Invitation) -> Result<(), Refusal> {
         let mut account =
             self.get_account(name).filter(|it| it.kind == kind).cloned().unwrap_or_else(|| Account::new(kind));
         let (was_revoked, now) = (account.is_revoked, self.now);
+        let deferred_groups = self.find_deferred_groups(name).map(<[_]>::to_vec);
         self.reinstate_account(&mut account);
         account.invitations.retain(|it| {
             it.device != invitation.device
@@ -282,7 +290,11 @@ impl Transaction<'_> {
             _ => invitation.groups.take(),
         };
         if invitation.groups.is_some() {
-            account.invitations.iter_mut().for_each(|it| it.groups = None);
+            // Without a device, whichever token is used first must give the technician groups.
+            let replacement = deferred_groups.and(invitation.groups.clone());
+            account.invitations.iter_mut().for_each(|it| it.groups = it.groups.take().and(replacement.clone()));
+        } else if groups.is_none() {
+            invitation.groups = deferred_groups;
         }
         groups.iter().for_each(|groups| account.set_groups(groups.clone(), self.entry.version));
         account.invitations.push(invitation);

@@ -454,6 +454,8 @@ async fn unused_token_for_one_device_gives_no_group_to_an_enrollment_that_is_mer
         (&[INVITE][..], true),
         (&["invite bo --device tablet --re-enroll --group ops"], true),
         (&["invite bo --group field", INVITE], true),
+        (&[INVITE, "invite bo --device tablet --reissue"], true),
+        (&[INVITE, "invite bo --device phone"], true),
         (&[INVITE, "set-groups bo --none", INVITE], false),
         (&["sync @staff.csv --yes", INVITE], false),
         (&["sync @staff.csv --yes --group field", INVITE], true),
@@ -473,6 +475,29 @@ async fn unused_token_for_one_device_gives_no_group_to_an_enrollment_that_is_mer
         relay.synchronize_directory().await;
         assert!(relay.is_authorized(&tablet, "ssh"), "{commands:?}");
         assert_eq!(relay.admit_node(&previous), Ok(()), "{commands:?}");
+    }
+}
+
+#[tokio::test]
+async fn later_token_of_a_new_technician_keeps_the_deferred_groups_after_a_restoration() {
+    for (command, used_index, expected) in [
+        ("invite bo --device tablet --reissue", 1, [true, true]),
+        ("invite bo --reissue", 1, [true, true]),
+        ("invite bo --device phone", 0, [true, true]),
+        ("invite bo --device phone", 1, [true, true]),
+        ("invite bo --device phone --group ops", 0, [true, true]),
+        ("invite bo --device phone --group field", 0, [true, false]),
+        ("set-groups bo --none", 0, [false, false]),
+    ] {
+        let (mut network, mut relay, _) = start_with_backup().await;
+        restore_and_fork(&mut network, &mut relay, Some("backup.db")).await;
+        let replies =
+            [network.query_admin("invite bo --device tablet --group ops").await, network.query_admin(command).await];
+        let issued = &replies[used_index]["tokens"][0];
+        assert_eq!(issued["groups"], json!(["ops"]), "{command}");
+        let device = network.enroll(issued["token"].as_str().unwrap(), "device").await.unwrap();
+        relay.synchronize_directory().await;
+        assert_eq!(["tickets", "ssh"].map(|service| relay.is_authorized(&device, service)), expected, "{command}");
     }
 }
 
