@@ -5,6 +5,7 @@
 //! limits them. `journal/round-priorities.md` and `journal/full-size.md` have the measurements.
 
 use super::PACKET;
+use crate::wire::CpuUse;
 
 /// One turn of link credit, with its headers.
 const MAX_BURST_SIZE: f64 = 132.0 * 1024.0;
@@ -12,11 +13,19 @@ const MAX_BURST_SIZE: f64 = 132.0 * 1024.0;
 const MAX_BURST_TIME: f64 = 0.8;
 /// A burst that takes longer than this to arrive is shortened.
 const MAX_SPAN_MICROS: f64 = 2000.0;
+/// A receiver with a full CPU is often descheduled within a burst. That burst counts as no longer than this, or one in
+/// twenty would shorten them all and take away the slack. On a slow path every burst is long, so those still shrink.
+const MAX_SATURATED_SPAN_MICROS: f64 = 3.0 * MAX_SPAN_MICROS;
 const SPAN_DECAY: f64 = 0.9;
 /// A single packet has no spacing, so the size grows by this much for each report until a burst has two.
 const PROBE_STEP: f64 = PACKET / 16.0;
 /// A busy worker serves a link up to this late.
 const MAX_SLACK: f64 = 0.02;
+
+/// Returns the part of a burst's span that counts as the path's.
+pub(super) fn limit_span(span_micros: f64, cpu_use: CpuUse) -> f64 {
+    if cpu_use == CpuUse::Saturated { span_micros.min(MAX_SATURATED_SPAN_MICROS) } else { span_micros }
+}
 
 #[derive(Debug, Default)]
 pub(super) struct CoarseBurst {
@@ -75,6 +84,26 @@ mod tests {
         assert!(find_burst_size(true, 1e4, 1e9) <= 1e4 * MAX_BURST_TIME);
         for bottleneck_rate in [250e3, 625e3, 2.5e6] {
             let queue_delay = find_burst_size(true, 0.9 * bottleneck_rate, bottleneck_rate) / bottleneck_rate;
+            assert!(queue_delay < 0.015, "{queue_delay} s at {bottleneck_rate} bytes/s");
+        }
+    }
+
+    /// Returns the last of 200 bursts to a saturated receiver, which pauses for 40 ms within every tenth.
+    fn find_saturated_burst_size(bottleneck_rate: f64) -> f64 {
+        let mut burst = CoarseBurst { size: MAX_BURST_SIZE, ..CoarseBurst::default() };
+        for index in 1..=200 {
+            let train_bytes = burst.size * 0.75;
+            let span = train_bytes / bottleneck_rate * 1e6 + if index % 10 == 0 { 40_000.0 } else { 0.0 };
+            burst.record_report(true, train_bytes, limit_span(span, CpuUse::Saturated));
+        }
+        burst.size
+    }
+
+    #[test]
+    fn pauses_of_a_saturated_receiver_do_not_shorten_bursts_and_a_slow_path_does() {
+        assert_eq!(find_saturated_burst_size(1e9), MAX_BURST_SIZE);
+        for bottleneck_rate in [250e3, 625e3, 2.5e6] {
+            let queue_delay = find_saturated_burst_size(bottleneck_rate) / bottleneck_rate;
             assert!(queue_delay < 0.015, "{queue_delay} s at {bottleneck_rate} bytes/s");
         }
     }

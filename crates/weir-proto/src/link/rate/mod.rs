@@ -471,7 +471,8 @@ impl RateController {
         // A policer drops the end of a long burst, and a port's controller takes the bursts of its links for a queue.
         let is_needed = cpu_use >= if self.is_port_limited() { CpuUse::Saturated } else { CpuUse::Busy };
         let is_enabled = is_needed && !self.is_capped(record.sent_at);
-        self.pacer.coarse_burst.record_report(is_enabled, record.train_bytes.into(), delays.burst_span.into());
+        let span = coarse_burst::limit_span(delays.burst_span.into(), cpu_use);
+        self.pacer.coarse_burst.record_report(is_enabled, record.train_bytes.into(), span);
     }
 
     /// Called before [`Self::handle_report`], also for delays that look like a retransmission, as a slow link's do.
