@@ -479,6 +479,11 @@ impl<T: Copy> Link<T> {
             + self.outgoing_gossip.as_ref().map_or(0, |it| it.reserved_bytes())
     }
 
+    /// What the copies of records that may have to be repeated have reserved.
+    pub fn count_repair_bytes(&self) -> usize {
+        self.bulk.count_repair_bytes()
+    }
+
     pub fn get_credit_balance(&self) -> credit::CreditBalance {
         credit::CreditBalance::new(&self.sender, &self.receiver)
     }

@@ -256,5 +256,6 @@ impl<T: Copy> Link<T> {
         let byte_count = (writer.len() - start).max(cell_count * CELL_SIZE);
         let (runs, may_repeat) = (writer.get_bytes(runs_start), self.peer_capabilities.has_repeated_records);
         self.bulk.record_sent(now, header, byte_count, runs, may_repeat);
+        self.bulk.reserve_repair_memory(self.receiver.pool());
     }
 }

@@ -197,7 +197,8 @@ impl Relay {
 
     pub(super) fn count_overhead_bytes(&self, id: LinkId) -> usize {
         let reservation = self.link_states.get(id).and_then(|state| state.reservation.as_ref());
-        reservation.map_or(0, Reservation::size) + self.links.get(id).map_or(0, Link::count_gossip_bytes)
+        let buffer_bytes = self.links.get(id).map_or(0, |link| link.count_gossip_bytes() + link.count_repair_bytes());
+        reservation.map_or(0, Reservation::size) + buffer_bytes
     }
 
     pub(super) fn count_update_cache_bytes(&self) -> usize {

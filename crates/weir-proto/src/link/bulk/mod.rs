@@ -26,6 +26,7 @@ pub use self::{
 };
 use super::{
     Connection,
+    credit::CreditPool,
     rate::{LONG_RTT, LinkEstimate, PingBaseline, PortMembership, SentRecord},
 };
 use crate::{
@@ -206,6 +207,15 @@ impl BulkTransport {
     ) {
         self.connections.count_bytes(byte_count);
         self.outbound.iter_mut().for_each(|it| it.record_sent(now, self.current, header, byte_count, runs, may_repeat));
+    }
+
+    /// Follows [`Self::record_sent`], which may have kept a copy of its record.
+    pub fn reserve_repair_memory(&mut self, pool: &CreditPool) {
+        self.outbound.iter_mut().for_each(|outbound| outbound.repairs.reserve_memory(pool));
+    }
+
+    pub fn count_repair_bytes(&self) -> usize {
+        self.outbound.as_ref().map_or(0, |outbound| outbound.repairs.reserved_bytes())
     }
 
     pub fn get_repair_connection(&self) -> Option<Connection> {

@@ -477,6 +477,10 @@ impl LinkReceiver {
         share.get_report_urgency(self.account_window, lane).is_some()
     }
 
+    pub fn pool(&self) -> &CreditPool {
+        &self.policy.pool
+    }
+
     fn outstanding(&self) -> u64 {
         self.limit - self.received - self.returned
     }
