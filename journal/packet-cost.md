@@ -400,3 +400,34 @@ those `getsockopt` calls, and 3 to 23% more context switches.
 **Wrong guess: the 39 system calls are what an open costs.** The 20 that only set or read options are about 4% of it.
 
 Not repeated on a machine that could hold them: `many-circuits.toml`, `memory-release.toml`, `interfaces.toml` and `idle-cost.toml`. The first two overloaded six busy vCPUs, with 111 and 3,897 errors. Two repeats of the second had 4,053 and 3,704 opens refused as `busy`, and `a4364f9b` between them 3,885 and 2,185.
+
+# Fifth round
+
+**No efficiency target was reached, and only path selection changed.** Release builds alternated three times on 32 vCPUs of an AMD EPYC that ran nothing else. Its host withheld
+41, 12 and 5 s of CPU time from the runs of `ce7f238e`, which alone included the opens, and under 1 s from the others.
+
+| | `a4364f9b` | `ce7f238e` |
+|---|---|---|
+| 16 downloads, Gbit/s | 7.98, 7.39, 6.87 | 6.90, 6.28, 7.31 |
+| The busiest relay's Gbit per CPU-second | 8.32, 7.73, 7.05 | 7.14, 6.45, 7.57 |
+| 16 uploads, Gbit/s | 7.63, 7.55, 5.97 | 7.21, 7.51, 6.93 |
+| The busiest relay's Gbit per CPU-second | 7.88, 7.71, 6.30 | 7.50, 7.73, 7.08 |
+| The mix at 1.6 Gbit/s, Gbit per relay CPU-second | 1.94, 1.95, 1.99 | 1.90, 1.84, 1.91 |
+| Its added keystroke p99, ms | 3.7, 3.6, 3.5 | 4.0, 4.4, 4.0 |
+| `parallel-opens.toml`, opens a second | No such scenario | 8,005, 16,933, 17,413 |
+
+The fixes between the two cost about 3% of a relay's efficiency on the mix and 0.4 ms at p99. The median for downloads is 7% lower, within the ranges.
+
+| Target | Measured | What stands in the way |
+|---|---|---|
+| 20,000 opens a second | As above. No run had [the stall at 1,300 to 1,800](fair-admission.md#the-mark-that-stayed) | 331 µs an open on 5.7 cores. The kernel has 63% of the profile, and no function of Weir 1% |
+| Relay, 1.6 on the mix | 1.9 at four times a relay's share. The share itself was not measured again | [Wakeups](#fourth-round) |
+| Relay, twice HAProxy on bulk | 1.78, 1.99 and 2.12, without LTO | Kernel 44%, ciphers 15%, and the copies into and out of the queue 15%. Only forwarding without a queue would remove one |
+
+| Change | Gain alone |
+|---|---|
+| A run that starts within a keystream takes it from a reused buffer, without clearing 4 KiB and copying twice | None: 1.94, 1.86 and 1.71 times HAProxy. Those calls were 2.5% of the profile. Not kept |
+| Path selection looks up each relay once, and not for each pair | Not measured. It had about 3% of the profile below, and lookups by name another 4% |
+
+600 idle clients in one process, with 60 relays and 3,600 streams, took 24% of a busy core. The profile is flat: kernel 25%, tokio 11%, libc 11%, signatures of statuses and handshakes 4%,
+and no function of Weir above 1.8%. A cache of verified statuses was not built, since it would serve only a process with many clients, which is a test's.

@@ -123,3 +123,38 @@ One and 16 streams on free cores stayed within 16% of their rate, three of four 
 The first 12 s are the slow part: 3,000 bulk connections are dialed, bursts are still short, and each transfer's first 104 KiB is
 answered piece by piece. The last seconds of a run reach 1.9 to 2.3 Gbit/s. The typists and heartbeats alone take 25 to 30% of an
 unsaturated core, the two uploader processes are 80 to 97% busy, and the competing loop stops the relay for 4 ms at a time.
+
+## A bound on the cycle
+
+[scale-7](bugs/scale-7.md) has the causes. 2,000 clients each have one transfer through eight relays that share one CPU. The figures are the transfers that paused for over 5 s, and the longest pause.
+
+| One run each, on 6 busy vCPUs at 300 to 1,000 Mbit/s. Each row adds to the one before | Downloads | Uploads |
+|---|---|---|
+| Before | 233, 12.2 s | 191, 7.3 s |
+| Turns of credit and of links follow the number that wait | 301, 17.0 s | 2, 5.3 s |
+| A debt skips at most a second | 32, 10.2 s; 37, 7.7 s | |
+| Turns down to one chunk, and a cycle of credit in 1.5 s | 16, 10.0 s; 24, 15.2 s | 0, 4.6 s |
+| A repriced burst waits at most 1 s | 22, 12.7 s; 4, 7.7 s | |
+| A short lane's lead follows its account's share | 8, 8.1 s; 26, 15.0 s; 62, 13.1 s | |
+| Spans count as at most 6 ms | 12, 11.6 s | |
+| That, with the later rules for links that share a bottleneck | 1, 5.3 s; 3, 5.5 s | 61, 8.3 s; 0, 4.4 s |
+
+**Wrong guess: the cycle's length explains the longest pauses.** Shorter turns alone made downloads worse, because a debt then skipped more cycles. The fifth and sixth rows fix what traces
+showed, and their gain is within the noise. A trace by account then put each of the eight longest pauses on one of three links between relays that ran at a tenth of the others' rate.
+The run with 61 paused uploads was not traced. Its generator was 270 ms late at p99 for one interval.
+
+Eight such networks at once on 32 vCPUs, whose host withheld a fifth of the time, carried only 100 to 300 Mbit/s each. Three alternating runs of 30 s, with new seeds:
+
+| Downloads | Paused for over 5 s | Median of the longest pauses, s | Longest, s | Mbit/s |
+|---|---|---|---|---|
+| Before, 18 networks | 1,310 to 1,854 | 5.8 to 8.0 | 20.6 to 33.3 | 120 to 190 |
+| All but the last row above, 6 networks | 763 to 1,258 | 4.4 to 5.5 | 20.6 to 31.4 | 85 to 135 |
+| **With spans of at most 6 ms** | 127, 77, 82 | 2.6 to 3.0 | 11.5 to 12.1 | 140 to 155 |
+| Also 80 ms instead of 20 put down to the CPU | 584, 445, 619 | 3.4 to 3.8 | 19.6 to 23.3 | 140 to 150 |
+| That, and no move for a slower reply on saturated paths | 609, 377, 387 | 3.4 to 3.7 | 16.1 to 25.7 | 140 to 165 |
+| No move at all on a saturated path, without the limit on spans | 1,022, 1,039, 950 | 4.9 to 5.1 | 17.3 to 30.7 | 110 |
+
+Uploads went from 1,488 to 1,769 paused transfers to between 986 and 1,079 without the limit on spans, at 80 to 95 Mbit/s against 130 to 170. With it and the 80 ms they had 644 to 830, at 105 to 135.
+They were not run there with that limit alone. **Wrong guess: moves cause the collapse.** They only lengthen its pauses. The rejected rows were switches of a few lines, and were not kept.
+
+What stands in the way is that a sender cannot tell the receiver's wait for a CPU from a queue on the path. The kernel's receive timestamps would, and are not built.

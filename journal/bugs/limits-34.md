@@ -9,3 +9,5 @@ Found by a model developer, in a rerun of the fault scripts.
 **Cause.** Not traced, and no fix was tried.
 
 **Test.** `repeated_pauses.py` of tests/known-issues requires 3 Mbit/s of downloads that are unfinished after 25 s. In 9 runs on five CPUs, five finished at 38 to 44 Mbit/s and four continued at 16 to 17 Mbit/s. One on an overloaded machine had 5.1 Mbit/s.
+
+After the pacer's fixes for [scale-7](scale-7.md), one run finished at 34 Mbit/s. Five of the nine earlier runs had finished too, so that shows no fix.

@@ -15,3 +15,6 @@ Found by CI and a model developer.
 **Cost.** None in CI, where they run on reserved CPUs beside the other tests.
 
 **With the [margin](../stability.md).** Stalls that all paths share no longer move a transfer. In the simulator, with every node stalled a third of the time, the longest pause of a transfer fell from 2.7 to 1.0 s. The rate controller still takes a stall for a queue or a loss, and the two tests were not rerun under heavier load.
+
+**With [scale-7](scale-7.md).** Two of its causes are the rate controller's: a repriced burst that stopped a link, and bursts that shrank with each pause of the receiver.
+Both are fixed. The controller still takes any delay above 20 ms for a queue.
