@@ -2,7 +2,7 @@
 
 use weir_directory::Role;
 
-use super::{CircuitSide, Relay, Side, neighbors::Departure};
+use super::{Circuit, CircuitSide, Relay, Side, neighbors::Departure};
 use crate::{
     Instant,
     handshake::CONNECTOR_HOP_INDEX,
@@ -88,15 +88,22 @@ impl Relay {
     /// stay, in case it revives.
     pub(super) fn report_silent_client(&mut self, now: Instant, id: LinkId) {
         let Some(link) = self.links.get(id).filter(|link| link.is_silent()) else { return };
-        if now < link.get_report_deadline() {
-            return self.unreported_silent_links.push(id);
-        }
-        let keys: Vec<_> = link.circuits().map(|side| side.key).collect();
+        // A client of an earlier release may have a connector of one, which dates the notice as a first silence.
+        let (is_due, silent_since) = (now >= link.get_report_deadline(), link.last_received_at());
+        let is_reportable = |circuit: &Circuit| {
+            (is_due || !circuit.is_kept_while_silent) && !(silent_since..=now).contains(&circuit.client_silent_at)
+        };
+        let keys = link
+            .circuits()
+            .map(|side| side.key)
+            .filter(|&key| self.circuits.get(key).is_some_and(|it| is_reportable(it)));
+        let keys: Vec<_> = keys.collect();
         // If a next hop is late too, this relay may be the one that is cut off, and the ends must not wait for roaming.
         let mut next_links = keys.iter().filter_map(|&key| self.links.get(self.circuits.get(key)?.next?.link));
         if next_links.any(|link| link.is_overdue(now)) {
             return self.unreported_silent_links.push(id);
         }
+        self.unreported_silent_links.extend((!is_due).then_some(id));
         for key in keys {
             let Some(circuit) = self.circuits.get_mut(key) else { continue };
             circuit.client_silent_at = now;

@@ -46,7 +46,7 @@ fn the_interruptions_behind_a_policer_lose_no_stream() -> TestResult {
 
 /// The simulator reports an interruption or a flood of bulk dials, whichever comes first.
 #[test]
-#[should_panic(expected = "Failure { elapsed")]
+#[should_panic(expected = "the known failure")]
 fn many_links_that_share_one_slow_port_interrupt_no_stream() {
     let mut topology = create_topology(6);
     topology.relay_config.worker_count = 8;
@@ -58,5 +58,8 @@ fn many_links_that_share_one_slow_port_interrupt_no_stream() {
         simulation.add_stream(StreamPlan::keystrokes(client, 0, millis(200), 200));
         simulation.add_stream(StreamPlan { start_delay: seconds(5), ..StreamPlan::download(client, 0, 1 << 30) });
     }
-    simulation.run_for(seconds(35)).unwrap();
+    if let Err(failure) = simulation.run_for(seconds(35)) {
+        let is_known = ["no fault touched", "with dials"].iter().any(|text| failure.to_string().contains(text));
+        panic!("{}: {failure}", if is_known { "the known failure" } else { "another failure" });
+    }
 }

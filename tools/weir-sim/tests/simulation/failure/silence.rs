@@ -6,7 +6,7 @@ use weir_directory::Role;
 use weir_proto::{
     endpoint::ReportKind,
     relay::Relay,
-    wire::{Outcome, Reason},
+    wire::{Frame, Item, Notice, Outcome, Reason, read_item},
 };
 use weir_sim::{
     AccessLink, Direction, Expectation, Failure, Fault, HostId, LinkConfig, LinkLocation, Simulation, StreamHandle,
@@ -200,6 +200,33 @@ fn a_drain_after_a_silence_of_the_standby_interrupts_no_stream() -> TestResult {
         simulation.inject_fault(Fault::Drain(path[seed as usize % 3]))?;
         simulation.run_for(seconds(10))?;
         assert_eq!(count_interruptions(&simulation), count, "seed {seed}");
+    }
+    Ok(())
+}
+
+/// A connector of release 0.3.0 resets a stream with the shortest lease 1.3 s after `ClientSilent`.
+#[test]
+fn the_silence_of_a_client_without_keep_while_silent_reaches_its_connector_within_3500_ms() -> TestResult {
+    for seed in 0..12 {
+        let (mut simulation, client) = start_simulation(create_topology(6), seed)?;
+        simulation.interceptor = Some(Box::new(|_, record| {
+            let (mut scratch, mut output) = (record.clone(), Vec::new());
+            let mut rest = scratch.as_mut_slice();
+            while !rest.is_empty() {
+                let start = record.len() - rest.len();
+                let item = read_item(&mut rest).unwrap();
+                if !matches!(item, Item::Frame(Frame::Notice { notice: Notice::KeepWhileSilent, .. })) {
+                    output.extend(&record[start..record.len() - rest.len()]);
+                }
+            }
+            Vec::from_iter((!output.is_empty()).then_some(output))
+        }));
+        let handle = simulation.add_stream(StreamPlan::keystrokes(client, 0, millis(100), 1000));
+        simulation.run_for(seconds(6) + millis(90 * seed))?;
+        simulation.inject_fault(Fault::Cut(client, Direction::Both))?;
+        simulation.run_for(millis(3500))?;
+        let end = simulation.get_stream(handle).service.as_ref().unwrap();
+        assert_eq!(count_reports(end, ReportKind::Interrupted), 1, "seed {seed}");
     }
     Ok(())
 }

@@ -1,0 +1,12 @@
+# late-mixed-reset: an earlier release's connector reset a stream after 5.2 s
+
+Status: fixed for the documented order of an upgrade
+
+**Found by** a model tester, with a connector of a4364f9b behind new relays, a lease of 5 s and a client that was cut off: 10 of 36 streams, up to 5.21 s.
+
+**Cause.** `ClientSilent` had moved from the first silence to the [report deadline](../report-deadline.md#suspicion-and-report). That connector dates it 3.2 s back, and resets 1.3 s later.
+
+**Fix.** A relay sends it at the first silence on a circuit without `KeepWhileSilent`, whose client is of an earlier release. Laptops are upgraded last, so that covers each old connector.
+An entry relay does not know a connector's release, so a new client with an old connector still has that reset up to 0.3 s late.
+
+**Test.** `failure::silence::the_silence_of_a_client_without_keep_while_silent_reaches_its_connector_within_3500_ms` in the simulator.
