@@ -10,3 +10,7 @@ Status: fixed for the documented order of an upgrade
 An entry relay does not know a connector's release, so a new client with an old connector still has that reset up to 0.3 s late.
 
 **Test.** `failure::silence::the_silence_of_a_client_without_keep_while_silent_reaches_its_connector_within_3500_ms` in the simulator.
+
+**The reverse case lost streams.** The same tester found that a new connector dated an old relay's `ClientSilent` 4 s back, and reset 12 of 24 streams in an outage of 2.7 s with that lease.
+`ClientSilent` alone has its old meaning again, and `ClientOverdue` precedes one that was sent at the deadline. An old relay further along drops that, which can also make the reset 0.3 s late.
+The test above covers the date.

@@ -223,9 +223,11 @@ impl Client {
         let get_relay = |hop_index: u8| self.get_path(circuit)?.relays.get(usize::from(hop_index)).cloned();
         let move_at = now + self.engine.get_idle_delay(now, key, now);
         match notice {
-            Notice::ClientSilent => {
-                let teardown =
-                    Teardown { reporter: get_relay(0), ..self.engine.sessions[key].describe_client_silence(now) };
+            Notice::ClientSilent | Notice::ClientOverdue => {
+                let teardown = Teardown {
+                    reporter: get_relay(0),
+                    ..self.engine.sessions[key].describe_client_silence(now, notice == Notice::ClientOverdue)
+                };
                 self.handle_circuit_silent(now, circuit, &teardown, None);
                 self.engine.probe_subflow(now, circuit);
             }

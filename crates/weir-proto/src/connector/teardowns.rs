@@ -140,7 +140,9 @@ impl Connector {
 impl ConnectorSession {
     pub(super) fn handle_notice(&mut self, now: Instant, circuit: CircuitKey, notice: Notice) {
         match notice {
-            Notice::ClientSilent => self.handle_silent_client(now, circuit),
+            Notice::ClientSilent | Notice::ClientOverdue => {
+                self.handle_silent_client(now, circuit, notice == Notice::ClientOverdue)
+            }
             Notice::RelaySilent { hop_index: hop_index @ 1..CONNECTOR_HOP_INDEX, silence_ms } => {
                 let [reporter, neighbor] = [hop_index, hop_index - 1]
                     .map(|index| self.engine.sessions.get(self.key)?.find_relay(circuit, index));
@@ -165,9 +167,10 @@ impl ConnectorSession {
         }
     }
 
-    fn handle_silent_client(&mut self, now: Instant, circuit: CircuitKey) {
+    fn handle_silent_client(&mut self, now: Instant, circuit: CircuitKey, is_overdue: bool) {
         let Some(session) = self.engine.sessions.get(self.key) else { return };
-        let cause = Teardown { reporter: session.find_relay(circuit, 0), ..session.describe_client_silence(now) };
+        let cause =
+            Teardown { reporter: session.find_relay(circuit, 0), ..session.describe_client_silence(now, is_overdue) };
         self.engine.report_failure(now, circuit, &cause, MAX_MEASURED_SILENCE);
         self.review_at = now;
     }

@@ -623,6 +623,7 @@ fn get_notice_bit(notice: Notice) -> u16 {
         Notice::ClientSilent => 1,
         Notice::Draining { hop_index } => 2 << hop_index.min(3),
         Notice::Overloaded { hop_index } => 32 << hop_index.min(2),
+        Notice::ClientOverdue => 1 << 15,
         Notice::KeepWhileSilent => 1 << 8,
         Notice::ConnectorSilent { .. } => 1 << 9,
         Notice::RelaySilent { hop_index, .. } => 1 << (9 + hop_index.clamp(1, 2)),

@@ -108,6 +108,9 @@ impl Relay {
             let Some(circuit) = self.circuits.get_mut(key) else { continue };
             circuit.client_silent_at = now;
             for attachment in [Some(circuit.previous), circuit.next].into_iter().flatten() {
+                if is_due {
+                    self.links.send_notice(attachment, Notice::ClientOverdue);
+                }
                 self.links.send_notice(attachment, Notice::ClientSilent);
             }
         }

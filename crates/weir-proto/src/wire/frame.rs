@@ -90,6 +90,8 @@ pub enum Notice {
     SilenceRetracted {
         hop_index: u8,
     },
+    /// Precedes a `ClientSilent` that the entry relay has sent at the link's report deadline, and not at its first silence.
+    ClientOverdue,
 }
 
 /// Link control. Frames need no credit and are sent ahead of cells. Credit is counted in cells.

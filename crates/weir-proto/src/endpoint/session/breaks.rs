@@ -30,17 +30,19 @@ use crate::{
 pub(crate) const IDLE_SPREAD: Duration = Duration::from_millis(900);
 /// A failure that made a session leave a subflow must be reported within this time.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
+/// From a client's last byte to the first silence of its link at the entry relay.
+const FIRST_SILENCE_DELAY: Duration = Duration::from_millis(3200);
 
 impl Session {
-    /// Returns the cause for a `Notice::ClientSilent`. The entry relay sends it at the link's report deadline, which is later
-    /// for a quiet session.
-    pub fn describe_client_silence(&self, now: Instant) -> Teardown {
-        let silence = REPORT_DEADLINE + self.rtt() + self.get_margin();
+    /// Returns the cause for a notice that the client is silent. The entry relay has sent it at the link's report deadline
+    /// if `is_overdue`, and otherwise at its first silence. Both are later for a quiet session.
+    pub fn describe_client_silence(&self, now: Instant, is_overdue: bool) -> Teardown {
+        let silence = if is_overdue { REPORT_DEADLINE } else { FIRST_SILENCE_DELAY } + self.rtt() + self.get_margin();
         let may_be_quiet = self.lease != Lease::MIN && !self.is_in_use(now - silence - QUIET_DELAY);
-        let silence = if may_be_quiet {
-            REPORT_DEADLINE.max(MAX_REPORT_DEADLINE - self.rtt().min(REPORT_DEADLINE) / 2)
-        } else {
-            silence
+        let silence = match (may_be_quiet, is_overdue) {
+            (false, _) => silence,
+            (true, false) => silence.max(REPORT_DEADLINE),
+            (true, true) => REPORT_DEADLINE.max(MAX_REPORT_DEADLINE.saturating_sub(self.rtt() / 2)),
         };
         Teardown { silence_ms: to_u32(silence.as_millis()), ..Teardown::new(Reason::ClientLinkSilent) }
     }

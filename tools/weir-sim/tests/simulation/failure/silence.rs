@@ -208,7 +208,7 @@ fn a_drain_after_a_silence_of_the_standby_interrupts_no_stream() -> TestResult {
 #[test]
 fn the_silence_of_a_client_without_keep_while_silent_reaches_its_connector_within_3500_ms() -> TestResult {
     for seed in 0..12 {
-        let (mut simulation, client) = start_simulation(create_topology(6), seed)?;
+        let (mut simulation, client) = start_simulation(create_strict_topology(6), seed)?;
         simulation.interceptor = Some(Box::new(|_, record| {
             let (mut scratch, mut output) = (record.clone(), Vec::new());
             let mut rest = scratch.as_mut_slice();
@@ -227,6 +227,9 @@ fn the_silence_of_a_client_without_keep_while_silent_reaches_its_connector_withi
         simulation.run_for(millis(3500))?;
         let end = simulation.get_stream(handle).service.as_ref().unwrap();
         assert_eq!(count_reports(end, ReportKind::Interrupted), 1, "seed {seed}");
+        // Dating that notice by the report deadline would end the lease after 3.7 s.
+        simulation.run_for(millis(600))?;
+        assert!(!simulation.get_stream(handle).service.as_ref().unwrap().is_closed(), "seed {seed}");
     }
     Ok(())
 }
