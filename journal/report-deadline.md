@@ -55,6 +55,23 @@ The client's planner sees what it saw before: the outage starts, and the subflow
 **The price** is that `stream_interrupted` follows a silent failure after 3.5 to 4.4 s instead of 2 to 3, when the session has usually moved already. `stream_resumed`
 then follows at once, and no longer measures the recovery. Less of the 5 s is left for the `Break`.
 
+### Measured
+
+Real processes, one run each on four CPUs of a busy machine. Before is ce7f238e.
+
+| Case | Before | After |
+|---|---|---|
+| `stalls.toml`, `long`, at scale 0.2 for 40 s with long stalls of 1.5 to 2.5 s: interruptions | 1,642 | 10 |
+| The same: keystroke p99; request p99 | 6.1 s; 34.6 s | 3.4 s; 18.6 s |
+| `shared-queue.toml`, with a queue of 5 s: interruptions; one-sided ones; failed opens | 6,594; 2,220; 0 | 5,033; 26; 7 |
+| 5,000 fresh simulator seeds: failed; with a known delay | 0; 61 | 0; 57 |
+
+One ping at a time while the last round trip took 3 s had 5,980 interruptions and 2,206 one-sided ones in `shared-queue.toml`, and was not kept.
+The one-sided counts of single runs may differ by chance. Both builds no longer add a ping for each late pong, which multiplied them behind a queue.
+
+At full size, 1,119 of 1,141 one-sided reports were on a host with queues of 5 to 20 s. In those that were read, the connector logged the break when the path delivered again.
+A `Break` still needs its lane's credit and its turn, and no order helps it through a queue outside Weir.
+
 ### What failed
 
 - **The `Break` was late on a full link of 128 kbit/s,** in 3 of 100 seeds. The session had left the subflow, so the connector took its loss for a standby's. It now
