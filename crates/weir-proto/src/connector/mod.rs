@@ -118,7 +118,7 @@ struct LinkCircuit {
 }
 
 enum CircuitState {
-    /// The first handshake message, and whether streams wait for the circuit.
+    /// The first handshake message, and whether streams wait for the circuit. A transfer has no message.
     Queued(Box<[u8]>, bool),
     Established(SessionHandle, CircuitKey),
 }
@@ -137,6 +137,7 @@ pub struct Connector {
     /// Empty between calls.
     messages: Vec<Message>,
     handshakes: HandshakeQueue<LinkCircuitKey>,
+    transfers: transfers::TransferQueue,
     lost_circuits: VecDeque<LostCircuits>,
     released_links: Vec<silent_links::ReleasedLink>,
     tick_at: Instant,
@@ -161,6 +162,7 @@ impl Connector {
             dispatcher: Dispatcher::new(worker_index),
             messages: Vec::new(),
             handshakes: HandshakeQueue::new(HANDSHAKE_COST),
+            transfers: Default::default(),
             lost_circuits: VecDeque::new(),
             released_links: Vec::new(),
             tick_at: Instant::ZERO,
@@ -310,7 +312,7 @@ impl Node for Connector {
             self.run_tick(now);
         }
         self.continue_sweeps(now);
-        let has_more_work = self.admit_waiting_streams(now) | self.run_handshakes(now);
+        let has_more_work = self.admit_waiting_streams(now) | self.run_handshakes(now) | self.run_transfers(now);
         self.process_link_events(now);
         self.remove_lost_circuits(now) || has_more_work
     }
@@ -351,7 +353,7 @@ impl Node for Connector {
                 }
             },
             Incoming::Create { id, hop_index: TRANSFER_HOP_INDEX, handshake, account, .. } => {
-                self.handle_transfer(now, (link, id), account, handshake)?;
+                self.handle_transfer((link, id), account, handshake)?;
             }
             Incoming::Create { id, hop_index, is_urgent, handshake, account } => {
                 self.handle_create(now, link, id, HandshakeRequest { account, hop_index, is_urgent }, handshake)?;

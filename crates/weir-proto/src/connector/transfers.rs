@@ -4,7 +4,11 @@
 //! If the counts agree, no cell was lost with that link, and both ends of the layer continue where they were. Each key is
 //! taken once, and only after the predecessor has retired, so no nonce is used twice.
 
-use std::sync::{Arc, atomic::Ordering::Relaxed};
+use std::{
+    collections::VecDeque,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use weir_directory::{Name, SignedCredential};
 
@@ -22,8 +26,19 @@ use crate::{
     },
     link::{Attachment, LinkId},
     onion::Layer,
+    round_quota::RoundQuota,
     wire::{AccountId, CellCounts, CircuitId, CloseReason, Reason, Routing, Transfer, Violation, decode_prefix},
 };
+
+const TRANSFER_COST: Duration = Duration::from_micros(10);
+
+/// A worker's accepted transfers. All at once would hold up the refusals and the builds of the sessions that are in use.
+#[derive(Default)]
+pub(super) struct TransferQueue {
+    /// Preferred subflows, and then standbys.
+    queues: [VecDeque<(LinkCircuitKey, InheritedCircuit)>; 2],
+    quota: RoundQuota,
+}
 
 /// The circuits that no relay has transferred yet.
 #[derive(Default)]
@@ -98,7 +113,6 @@ impl Connector {
     /// The client of a refused circuit builds another, as after any restart.
     pub(super) fn handle_transfer(
         &mut self,
-        now: Instant,
         (link, id): (LinkId, CircuitId),
         account: AccountId,
         request: &[u8],
@@ -116,29 +130,45 @@ impl Connector {
             self.links.refuse_circuit(link, id, &teardown);
             return Ok(());
         };
-        let (attachment, worker_index) = (self.circuits[link_key].attachment, self.worker_index);
-        let adopted =
-            inherited.session.get_handle().zip(self.locate_circuit(attachment)).and_then(|(handle, position)| {
-                let identity = &inherited.credential.credential.name;
-                let reservation = self.shared.registry.lock().clients.get(identity)?.circuit_count.create_reservation();
-                let key = self.dispatcher.use_session(&handle, |session| {
-                    session.adopt_circuit(now, inherited, (worker_index, link_key, attachment), position, reservation)
-                })?;
-                Some(CircuitState::Established(handle, key))
-            });
-        let Some(state) = adopted else {
-            self.destroy_circuit(now, link_key, &teardown);
-            return Ok(());
-        };
-        self.circuits[link_key].state = state;
-        self.links.send_created(attachment, &[]);
+        let is_standby = inherited.routing.order.first() != Some(&inherited.snapshot.subflow.id);
+        self.transfers.queues[usize::from(is_standby)].push_back((link_key, inherited));
         self.note_circuit_added(link);
         Ok(())
     }
 
+    /// Returns whether more are waiting.
+    pub(super) fn run_transfers(&mut self, now: Instant) -> bool {
+        let pending_count = self.transfers.queues.iter().map(VecDeque::len).sum();
+        let count = self.transfers.quota.take_count(now, pending_count, TRANSFER_COST);
+        for _ in 0..count {
+            if let Some((link_key, inherited)) = self.transfers.queues.iter_mut().find_map(VecDeque::pop_front)
+                && self.finish_transfer(now, link_key, inherited).is_none()
+            {
+                self.destroy_circuit(now, link_key, &self.shared.create_teardown(Reason::ConnectorRestarting));
+            }
+        }
+        if count > 0 && count == pending_count {
+            self.transfers = TransferQueue::default();
+        }
+        count < pending_count
+    }
+
+    fn finish_transfer(&mut self, now: Instant, link_key: LinkCircuitKey, inherited: InheritedCircuit) -> Option<()> {
+        let (attachment, worker_index) = (self.circuits.get(link_key)?.attachment, self.worker_index);
+        let (handle, position) = (inherited.session.get_handle()?, self.locate_circuit(attachment)?);
+        let identity = &inherited.credential.credential.name;
+        let reservation = self.shared.registry.lock().clients.get(identity)?.circuit_count.create_reservation();
+        let key = self.dispatcher.use_session(&handle, |session| {
+            session.adopt_circuit(now, inherited, (worker_index, link_key, attachment), position, reservation)
+        })?;
+        self.circuits[link_key].state = CircuitState::Established(handle, key);
+        self.links.send_created(attachment, &[]);
+        Some(())
+    }
+
     /// Returns the circuit if no cell of it was lost. It can be requested once, and only by the relay that had it.
     fn take_inherited_circuit(&self, link: LinkId, transfer: &Transfer) -> Option<InheritedCircuit> {
-        let is_serving = !self.shared.is_standby.load(Relaxed) && !self.shared.is_draining();
+        let is_serving = !self.shared.is_standby.load(Relaxed);
         let (relay, worker_index, _) = self.describe_link(link).filter(|_| is_serving)?;
         let address = CircuitAddress { relay, worker_index, token: transfer.token, id: transfer.circuit.0 };
         let circuit = self.shared.inherited_circuits.lock().by_address.remove(&address)?;
@@ -177,6 +207,8 @@ impl ConnectorSession {
         mut reservation: Reservation,
     ) -> Option<CircuitKey> {
         self.engine.sessions.get(self.key).filter(|it| it.subflows.len() < MAX_SUBFLOW_COUNT)?;
+        // The circuit may have missed the notice of a drain.
+        (!self.shared.is_draining()).then_some(())?;
         // A later directory is enforced under this session's lock, and then finds the circuit.
         self.shared.get_directory()?.admit_verified(&credential, self.shared.get_unix_time()).ok()?;
         reservation.try_resize(1, 0).then_some(())?;
