@@ -11,6 +11,7 @@ Each entry is one design decision: the problem, every option with its numbers, a
 - [One health table, an order of dials, and a budget](health-table.md)
 - [Handing a connector's streams to a new process](handover.md)
 - [Circuits that survive a connector's upgrade](circuit-transfer.md)
+- [What the slowest sessions wait for](recovery-time.md)
 - [Reporting every break at both ends](breaks.md)
 - [Returning after an outage](outage-recovery.md)
 - [Waiting for a site without polling](site-subscriptions.md)

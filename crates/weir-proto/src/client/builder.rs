@@ -317,9 +317,8 @@ impl Client {
         // A degraded entry inflates its link's RTT, and a slow relay may delay each hop by less than the margin.
         let hop_time = 2 * self.network.estimate_access_rtt(state.link) + path_time.unwrap_or_default();
         let build_time = hop_time * (self.engine.circuits[key].layers.len() as u32 + 1) + MIN_DELAY;
-        let excess_delay = self.network.links.get(state.link).and_then(|link| link.get_excess_delay(now));
-        let has_slow_entry = excess_delay >= Some(self.network.get_access_delay() + MIN_DELAY)
-            && self.engine.sessions[state.session].outage().is_some();
+        let has_slow_entry =
+            self.engine.sessions[state.session].outage().is_some() && self.network.is_entry_slow(now, state.link);
         if now - state.started_at > build_time && (has_slow_entry || self.is_session_degraded(now, state.session)) {
             return true;
         }

@@ -29,7 +29,7 @@ pub(super) use self::{
 };
 use self::{lookups::Lookups, search::Search};
 use super::{
-    budget::AttemptBudget,
+    budget::{AttemptBudget, MIN_DELAY},
     health::{HealthTable, Observation, Symptom},
     jitter::JitterEstimator,
     moves::get_far_limit,
@@ -268,6 +268,17 @@ impl Network {
         let mut measured = others.filter_map(|entry| self.links.get(entry.link)).filter(|it| it.min_rtt().is_some());
         link.min_rtt().is_some()
             && measured.any(|other| excess > get_far_limit(get_far_limit(other.rtt())) + self.jitter.margin())
+    }
+
+    /// Whether another link has answered clearly sooner while link `id` was late. A delay that all links have, such as that
+    /// of a busy client, is no reason to build beside one. Neither is a pong from before that delay.
+    pub fn is_entry_slow(&self, now: Instant, id: LinkId) -> bool {
+        let Some(excess) = self.links.get(id).and_then(|link| link.get_excess_delay(now)) else { return false };
+        let is_sooner = |other: &Link<_>| {
+            other.get_answered_ping_time().is_some_and(|time| time + excess + other.rtt() >= now)
+                && other.get_excess_delay(now).is_some_and(|other_excess| excess >= other_excess + MIN_DELAY)
+        };
+        excess >= self.get_access_delay() + MIN_DELAY && self.links.iter().any(|(_, other)| is_sooner(other))
     }
 
     /// Whether any relay can be heard.

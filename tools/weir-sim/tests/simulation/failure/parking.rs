@@ -201,6 +201,31 @@ fn five_thousand_parked_sessions_return_with_one_build_each() -> TestResult {
     park_and_resume(50, seconds(30))
 }
 
+/// The client's own queue delays both of its links alike, so a second build would only wait beside the first.
+#[test]
+fn a_delay_on_all_links_races_a_build_at_most_once() -> TestResult {
+    const SESSION_COUNT: usize = 20;
+    for delay in [300, 400, 500].map(millis) {
+        let (mut simulation, clients) = start_network(create_network(1))?;
+        let connector = simulation.topology().select_hosts(Role::Connector)[0];
+        add_sessions(&mut simulation, clients[0], SESSION_COUNT as u64, seconds(1000));
+        simulation.run_for(seconds(10))?;
+        simulation.inject_fault(Fault::Cut(connector, Direction::Both))?;
+        simulation.run_for(seconds(30))?;
+        let count_hops =
+            |it: &Simulation| sum_over_relays(it, |it| it.collect_statistics().created_circuit_count as usize);
+        let parked_hop_count = count_hops(&simulation);
+        simulation.inject_fault(Fault::Recover(connector))?;
+        run_until(&mut simulation, seconds(10), |it| count_hops(it) > parked_hop_count)?;
+        simulation.update_port(clients[0], |link| link.with_delay(delay));
+        run_until(&mut simulation, seconds(20), |it| get_statistics(it).session_count == 0)?;
+        let hop_count = count_hops(&simulation) - parked_hop_count;
+        // The hop that first meets the delay is late, and may be raced once.
+        assert!(hop_count <= 7 * SESSION_COUNT, "{hop_count} hops at a delay of {delay:?}");
+    }
+    Ok(())
+}
+
 #[test]
 #[ignore = "a measurement that takes minutes and several GB"]
 fn a_hundred_thousand_parked_sessions_return_at_once() -> TestResult {
