@@ -19,6 +19,22 @@ with everything around them. The connector's part alone is about 4 s of one work
 | Hand over the links themselves | 0, 0 | Not built. TLS, credit and the order of paced records would all become a stored format |
 | **Hand over the layers, and let the relay move the circuits** | 0, half of the last link's | Chosen |
 
+## Results
+
+12,000 sessions and 50 typists at one connector, with six relays, on six CPUs of a busy machine, in the `quick` profile. Three alternate runs each. Times are from the command, which took 0.6 to 0.8 s.
+
+| | Before | After |
+|---|---|---|
+| `stream_resumed` at the client, p50 | 5.4 to 5.6 s | 1.5 s |
+| The same, p99 | 6.7 to 7.6 s | 1.9 to 2.0 s |
+| Hops built in 10 s | 54,000 to 60,000 | 600 to 1,000 |
+| Keystroke p99 in the first 5 s | 0.56 to 0.72 s | **1.04 to 1.29 s** |
+
+The event includes the spread of the `Break`s, for which data does not wait. No run lost a stream or a byte. A rollback to ce7f238e, and two upgrades from there, lost none either.
+
+**Typists pay about 0.5 s.** They send while the predecessor is stopped, so they still build. They learn that only from the successor's refusal, and then share it with the idle sessions' reports. Pacing the transfers, with preferred subflows first,
+gave 1.07 to 1.66 s against 1.25 to 1.76 on a busier machine, which is within the noise. Resumptions had a p99 of 2.1 to 2.4 s there with either. It stays because it bounds a round. Not tried: a relay could end a recently used circuit at once, without asking.
+
 ## Why it is safe
 
 - **No nonce is used twice.** The predecessor seals nothing between the capture and its retirement. The successor takes a key only after that, and once.

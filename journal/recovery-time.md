@@ -29,7 +29,13 @@ Real processes did repeat handshakes: 16,000 sessions took about 82,000 hops ins
 The rule for a slow entry relay had started them. It compared one link's latest delay with a smoothed one, so a delay on all links, here the generator's own run queue, looked like that relay's.
 An entry now counts as slow only if another link has answered sooner meanwhile.
 
-PARKING_TABLE
+| 16,000 sessions after a pause of their two connectors, on six CPUs of a busy machine | Hops | Resumed, p50 and p99, s |
+|---|---|---|
+| Before, three runs | 81,000 to 83,000 | 5.9 to 6.2, 7.1 to 7.5 |
+| After, one run | 56,000, with the first standbys | 4.5, 5.2 |
+
+The generator's two threads are the limit, and spend about half of their time in X25519. That part alone needs about 2.1 s, so the return takes 2.5 times its handshakes, against a target of 2.
+100,000 sessions were not run again.
 
 **Wrong guess: the connector refused circuits that had already cost three handshakes.** No relay counted such a refusal.
 
