@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use weir_directory::Role;
-use weir_sim::{AccessLink, Expectation, Failure, HostId, LinkConfig, LinkLocation, Simulation, StreamPlan, Topology};
+use weir_sim::{
+    AccessLink, Expectation, Failure, HostId, LinkConfig, LinkLocation, Simulation, StreamPlan, TcpAlgorithm, Topology,
+};
 
 use crate::{credit::count_read_bytes, support::*};
 
@@ -115,6 +117,52 @@ fn start_site(
     (simulation, if is_upload { LinkLocation::Downlink(connectors[0]) } else { LinkLocation::Uplink(connectors[0]) })
 }
 
+/// Returns the longest queueing delay of the next 20 s, sampled ten times a second.
+fn measure_longest_queue(simulation: &mut Simulation, location: LinkLocation) -> Result<Duration, Failure> {
+    (0..200).try_fold(Duration::ZERO, |longest, _| {
+        simulation.run_for(millis(100))?;
+        Ok(longest.max(simulation.get_queue_delay(location)))
+    })
+}
+
+#[test]
+fn a_sites_queue_is_short_10_seconds_after_another_programs_transfer() -> TestResult {
+    for seed in 0..8 {
+        let (mut rng, is_upload) = (StdRng::seed_from_u64(seed), seed % 2 == 1);
+        let link = LinkConfig::default().with_rate_mbit(rng.random_range(1.0..4.0)).with_delay(millis(15));
+        let link = link.with_queue_time(millis(rng.random_range(1000..3300)));
+        let mut topology = create_site(rng.random_range(4..10));
+        (topology.relay_config.worker_count, topology.max_queue_delay) = (8, seconds(4));
+        let [connector, relay] = [Role::Connector, Role::Relay].map(|role| topology.select_hosts(role)[0]);
+        let (mut simulation, location) = start_site(topology, 1, link, is_upload, seed);
+        let before = measure_shares(&mut simulation, is_upload, location)?;
+        assert!(before.interruption_count == 0, "seed {seed}: {before:?}");
+        let (source, destination) = if is_upload { (relay, connector) } else { (connector, relay) };
+        let competitor = simulation.start_tcp_flow(source, destination, TcpAlgorithm::Cubic);
+        simulation.run_for(millis(rng.random_range(10_000..25_000)))?;
+        simulation.black_hole_connection(competitor);
+        simulation.run_for(seconds(10))?;
+        let interruption_count = count_interruptions(&simulation);
+        let longest = measure_longest_queue(&mut simulation, location)?;
+        assert!(longest < millis(500), "seed {seed}: the queue reached {longest:?} on {link}");
+        assert_eq!(count_interruptions(&simulation), interruption_count, "seed {seed}");
+    }
+    Ok(())
+}
+
+#[test]
+fn heartbeats_and_downloads_do_not_fill_the_long_queue_of_a_narrow_site() -> TestResult {
+    for seed in 0..6 {
+        let mut topology = create_site(6);
+        (topology.relay_config.worker_count, topology.max_queue_delay) = (8, seconds(4));
+        let link = "rate=0.512 delay=15 queue=3000".parse().unwrap();
+        let (mut simulation, location) = start_site(topology, 1, link, false, seed);
+        let shares = measure_shares(&mut simulation, false, location)?;
+        assert!(shares.keystroke_p99 < millis(800) && shares.interruption_count == 0, "seed {seed}: {shares:?}");
+    }
+    Ok(())
+}
+
 #[test]
 fn clients_get_equal_shares_of_a_sites_policer() -> TestResult {
     for seed in 0..6 {
@@ -217,6 +265,16 @@ fn uploads_behind_one_router_use_most_of_its_rate_and_lose_few_keystrokes() {
         assert!(shares.goodput > 0.6 && shares.keystroke_p99 < millis(500), "{shares:?}");
         Ok(())
     });
+}
+
+#[test]
+fn clients_behind_one_router_do_not_compete_with_each_other_in_a_long_queue() -> TestResult {
+    for (seed, (rate, client_count)) in (0..).zip([(3, 16), (8, 30), (12, 60), (5, 10)]) {
+        let shares = measure_router(&format!("rate={rate} delay=10 queue=4000"), client_count, false, seed)?;
+        assert!(shares.keystroke_p99 < millis(1200) && shares.interruption_count == 0, "{rate} Mbit/s: {shares:?}");
+        assert!(shares.utilization > 0.9, "{rate} Mbit/s: {shares:?}");
+    }
+    Ok(())
 }
 
 #[test]
