@@ -34,6 +34,8 @@ const SLOW_PACKET_TIME: f64 = 0.02;
 const COMPETING_GAIN: f64 = 4.0;
 /// A record that leaves this long after a drain meets the queue that other links have refilled.
 const MAX_PROBE_LATENESS: Duration = Duration::from_millis(100);
+/// A competing link's drain goes on while each probe finds less than this fraction of the queue that the last one did.
+const MIN_REMAINING_FRACTION: f64 = 0.8;
 /// A drain that leaves less than this fraction of the queue shows that Weir's links have held it.
 const REFUTING_FRACTION: f64 = 0.25;
 /// TCP's queue keeps changing. A delay that the drains find unchanged for this long is part of the path.
@@ -109,6 +111,8 @@ pub(super) struct Baseline {
     is_drain_common: bool,
     /// The standing or long queue when the last drain started, or 0.
     drained_delay: f64,
+    /// The queue that the drain's last probe has met, or that at its start.
+    probe_delay: f64,
     /// The path's RTT before the link's last pause, until the first report after that pause.
     rtt_before_pause: Option<f64>,
 }
@@ -191,6 +195,7 @@ impl Baseline {
                 // A connector's port drains a longer queue by itself.
                 (now, estimator.queue_delay + self.port_delay.min(MAX_ROUTE_CHANGE) / 2.0)
             };
+            self.probe_delay = estimator.queue_delay.max(self.foreign_delay);
             let is_long = estimator.queue_delay > MAX_ROUTE_CHANGE;
             self.drained_delay =
                 if is_long && !self.is_competing() { estimator.queue_delay } else { self.foreign_delay };
@@ -218,9 +223,16 @@ impl Baseline {
         let mut delay = self.reference.map(measure).filter(is_possible).unwrap_or(0.0);
         let threshold = STANDING_TARGETS * estimator.get_standing_target() + self.port_delay;
         self.min_delay = self.min_delay.min(delay);
-        if record.sent_at >= self.drain_end && std::mem::take(&mut self.is_drain_result_due) {
-            let may_confirm = self.is_drain_common && record.sent_at - self.drain_end < MAX_PROBE_LATENESS;
-            delay = self.record_drain(now, delay, may_confirm, estimator);
+        if record.sent_at >= self.drain_end && self.is_drain_result_due {
+            let is_timely = self.is_drain_common && record.sent_at - self.drain_end < MAX_PROBE_LATENESS;
+            let is_falling = (threshold..MIN_REMAINING_FRACTION * self.probe_delay).contains(&delay);
+            if is_timely && is_falling && self.is_competing() {
+                // The drain lasts for another probe.
+                (self.drain_end, self.probe_delay) = (now, delay);
+            } else {
+                self.is_drain_result_due = false;
+                delay = self.record_drain(now, delay, is_timely, estimator);
+            }
         }
         if delay < threshold {
             self.stop_competing();
