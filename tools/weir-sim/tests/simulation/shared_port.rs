@@ -278,6 +278,29 @@ fn clients_behind_one_router_do_not_compete_with_each_other_in_a_long_queue() ->
 }
 
 #[test]
+fn clients_that_tcp_has_outlasted_keep_competing_with_it() -> TestResult {
+    let mut goodputs = Vec::new();
+    for seed in 0..4 {
+        let (mut simulation, gateway) = start_simulation(create_site(5), seed)?;
+        (simulation.expectation, simulation.steps_per_conservation_check) = (Expectation::Safety, 100_000);
+        let [clients, relays] = [Role::Client, Role::Relay].map(|role| simulation.topology().select_hosts(role));
+        simulation.update_port(gateway, |_| "rate=3 delay=15 queue=500".parse().unwrap());
+        simulation.share_port(gateway, &clients);
+        let uploads: Vec<_> =
+            clients.iter().map(|&it| simulation.add_stream(StreamPlan::upload(it, 0, 1 << 40))).collect();
+        simulation.run_for(seconds(10))?;
+        simulation.start_tcp_flow(gateway, relays[0], TcpAlgorithm::Cubic);
+        simulation.run_for(seconds(15))?;
+        let start_count = count_read_bytes(&simulation, &uploads);
+        let capacity = simulation.compute_link_capacity(LinkLocation::Uplink(gateway), seconds(55));
+        simulation.run_for(seconds(55))?;
+        goodputs.push((count_read_bytes(&simulation, &uploads) - start_count) as f64 / capacity);
+    }
+    assert!(goodputs.iter().sum::<f64>() / goodputs.len() as f64 > 0.42, "{goodputs:?}");
+    Ok(())
+}
+
+#[test]
 fn copies_end_with_the_overflow_that_started_them() -> TestResult {
     let shares = measure_site("rate=2 delay=5 queue=200", false, 1)?;
     assert!(shares.goodput > 0.55, "{shares:?}");

@@ -131,9 +131,6 @@ impl Crowding {
     /// A queue has outlasted the link's backoff. `refuted_at` is when a drain last emptied such a queue. Returns whether
     /// this law applies, and the link must not compete.
     pub fn record_standing_queue(&mut self, now: Instant, refuted_at: Instant, sample: LossSample) -> bool {
-        if refuted_at > self.outlasted_at {
-            self.outlasted_at = Instant::ZERO;
-        }
         if (now - refuted_at.max(self.crowded_at)).as_secs_f64() < CROWD_MEMORY && self.may_be_own_queue(now) {
             let min_response_time = sample.path_rtt + RESPONSE_MARGIN;
             let window = (sample.delivered_rate * min_response_time).clamp(MIN_WINDOW, MAX_SMALL_FLIGHT);
