@@ -14,6 +14,8 @@ const BURST_SIZE: f64 = 6.0;
 const MIN_TOLERATED_LOSS: f64 = 0.01;
 /// A higher loss rate below the limit means that the limit is too high.
 const MAX_RANDOM_LOSS: f64 = 0.08;
+/// Unless it lasts until the delivered rate has fallen to this fraction. No cap is then set for `BURST_MEMORY`.
+const MIN_POLICED_FRACTION: f64 = 0.5;
 /// Random loss is averaged over this many packets, and counts less until `PRIOR_PACKETS` have arrived.
 const MEMORY_PACKETS: f64 = 1000.0;
 const PRIOR_PACKETS: f64 = 50.0;
@@ -78,6 +80,9 @@ pub(super) struct PortLoss {
     /// Under the present cap, and under the earlier ones.
     held_counts: Counts,
     random_counts: Counts,
+    /// `mean_rate` at the first of the latest holds that all had more than `MAX_RANDOM_LOSS`.
+    first_failed_rate: Option<f64>,
+    refuted_until: Instant,
 }
 
 impl PortLoss {
@@ -88,7 +93,7 @@ impl PortLoss {
     /// Returns whether the step completes a burst.
     pub fn record_step(&mut self, now: Instant, step: LossStep) -> bool {
         self.mean_rate += (step.byte_count - self.mean_rate * step.interval) / (step.interval + RATE_MEMORY);
-        self.cap.take_if(|_| !step.may_be_policed);
+        self.cap.take_if(|_| !step.may_be_policed || now < self.refuted_until);
         if now < self.last_burst.0 {
             return false;
         }
@@ -101,7 +106,7 @@ impl PortLoss {
         let tolerated_count = (MIN_TOLERATED_LOSS + 2.0 * self.random_counts.get_loss_rate()) * delivered_count;
         self.excess_count = (self.excess_count + step.lost_count - tolerated_count).max(0.0);
         let is_burst = self.excess_count >= BURST_SIZE;
-        let is_random = (is_burst || !is_held) && self.finish_hold();
+        let is_random = (is_burst || !is_held) && self.finish_hold(now);
         if !is_burst {
             return false;
         }
@@ -111,15 +116,22 @@ impl PortLoss {
         let confirmed = self.cap.filter(|cap| !is_held && cap.get_rate(now) < SAME_RATE_RATIOS.end * self.mean_rate);
         let hold_time = confirmed.map_or(HOLD_TIMES.start, |cap| (2.0 * cap.hold_time).min(HOLD_TIMES.end));
         let cap = Cap { effective_at, limit: self.mean_rate.min(self.get_max_rate(now)), hold_time };
-        self.cap = (has_recurred && step.may_be_policed && !(is_held && is_random)).then_some(cap);
+        self.cap = (has_recurred && step.may_be_policed && now >= self.refuted_until && !(is_held && is_random))
+            .then_some(cap);
         self.excess_count = 0.0;
         true
     }
 
     /// Returns whether the losses below the limit may have been random.
-    fn finish_hold(&mut self) -> bool {
+    fn finish_hold(&mut self, now: Instant) -> bool {
         let (held, earlier) = (std::mem::take(&mut self.held_counts), self.random_counts);
         let is_random = held.get_loss_rate() < MAX_RANDOM_LOSS;
+        if held.delivered + held.lost > 0.0 {
+            self.first_failed_rate = self.first_failed_rate.or(Some(self.mean_rate)).filter(|_| !is_random);
+        }
+        if self.first_failed_rate.take_if(|rate| self.mean_rate < MIN_POLICED_FRACTION * *rate).is_some() {
+            self.refuted_until = now + BURST_MEMORY;
+        }
         if is_random {
             let retention = MEMORY_PACKETS / (MEMORY_PACKETS + held.delivered);
             self.random_counts = Counts {
@@ -162,6 +174,14 @@ mod tests {
         for policer_rate in [2e5, 1e6, 1e7] {
             let (min_cap, loss_rate) = run_path(3.0 * policer_rate, |_, rate| rate.min(policer_rate));
             assert!(min_cap > policer_rate / 3.0 && loss_rate < 0.02, "{policer_rate}: {min_cap}, {loss_rate}");
+        }
+    }
+
+    #[test]
+    fn heavy_random_loss_does_not_lower_the_cap_without_end() {
+        for loss_rate in [0.15, 0.25] {
+            let (min_cap, _) = run_path(1e6, |_, rate| (1.0 - loss_rate) * rate);
+            assert!(min_cap > 2e5, "loss_rate = {loss_rate}: min_cap = {min_cap}");
         }
     }
 
