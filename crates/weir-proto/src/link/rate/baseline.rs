@@ -36,8 +36,6 @@ const COMPETING_GAIN: f64 = 4.0;
 const MAX_PROBE_LATENESS: Duration = Duration::from_millis(100);
 /// A competing link's drain goes on while each probe finds less than this fraction of the queue that the last one did.
 const MIN_REMAINING_FRACTION: f64 = 0.8;
-/// A drain that leaves less than this fraction of the queue shows that Weir's links have held it.
-const REFUTING_FRACTION: f64 = 0.25;
 /// TCP's queue keeps changing. A delay that the drains find unchanged for this long is part of the path.
 const COMPETITION_TIMEOUT: f64 = 12.0;
 
@@ -95,8 +93,6 @@ pub(super) struct Baseline {
     pub foreign_delay: f64,
     /// The part of it that the last common drain has left.
     confirmed_delay: f64,
-    /// When a drain last emptied such a queue, or any long one.
-    pub refuted_at: Instant,
     /// The queue that a connector's port explains.
     pub port_delay: f64,
     /// `port_delay` is that of a crowded queue, and no other controller corrects the base.
@@ -109,8 +105,6 @@ pub(super) struct Baseline {
     drain_end: Instant,
     is_drain_result_due: bool,
     is_drain_common: bool,
-    /// The standing or long queue when the last drain started, or 0.
-    drained_delay: f64,
     /// The queue that the drain's last probe has met, or that at its start.
     probe_delay: f64,
     /// The path's RTT before the link's last pause, until the first report after that pause.
@@ -135,14 +129,14 @@ impl Baseline {
         self.is_competing() && self.is_drain_common && self.is_drain_result_due
     }
 
-    pub fn stop_competing(&mut self) {
+    fn stop_competing(&mut self) {
         (self.foreign_delay, self.confirmed_delay) = (0.0, 0.0);
     }
 
     /// The pause before a restart has the effect of a drain.
     pub fn restart(&mut self, now: Instant) {
         (self.observation, self.drain_end, self.is_drain_result_due) = (None, now, true);
-        (self.next_drain_at, self.is_drain_common, self.drained_delay) = (now.round_up(DRAIN_PERIOD), false, 0.0);
+        (self.next_drain_at, self.is_drain_common) = (now.round_up(DRAIN_PERIOD), false);
     }
 
     /// Before the first report. Less than a long queue may be the records' own serialization, or clock drift.
@@ -196,9 +190,6 @@ impl Baseline {
                 (now, estimator.queue_delay + self.port_delay.min(MAX_ROUTE_CHANGE) / 2.0)
             };
             self.probe_delay = estimator.queue_delay.max(self.foreign_delay);
-            let is_long = estimator.queue_delay > MAX_ROUTE_CHANGE;
-            self.drained_delay =
-                if is_long && !self.is_competing() { estimator.queue_delay } else { self.foreign_delay };
             let duration = Duration::from_secs_f64(queue_delay + 3.0 * estimator.get_target()).min(DRAIN_PERIOD / 2);
             (self.drain_end, self.is_drain_result_due) = (started_at + duration, true);
             self.is_drain_common = get_next_multiple(2 * DRAIN_PERIOD) - now > DRAIN_PERIOD;
@@ -288,9 +279,6 @@ impl Baseline {
         let mut rise = (self.min_delay - self.port_delay).clamp(0.0, MAX_ROUTE_CHANGE / 4.0);
         if self.is_crowded {
             rise = self.min_delay.min(FLAT_RANGE);
-        }
-        if delay < REFUTING_FRACTION * self.drained_delay {
-            self.refuted_at = now;
         }
         if self.foreign_delay > 0.0 {
             if (delay - self.foreign_delay).abs() > FLAT_RANGE + estimator.get_target() {

@@ -17,8 +17,6 @@ const MAX_TINY_FLIGHT: f64 = 5.0 * PACKET;
 /// A queue is short only below this fraction of its recent peak, so that TCP's in a small buffer is not.
 const SHORT_FRACTION: f64 = 0.5;
 const MIN_SHORT_DELAY: f64 = 0.005;
-/// For this long after a queue has proved to be Weir's, a standing one starts this law instead of a competition.
-const CROWD_MEMORY: f64 = 30.0;
 /// Longer delays are retransmissions, or need no stronger response.
 const MAX_DELAY: f64 = 3.0 * LONG_DELAY;
 const MAX_CONSTANT_RANGE: f64 = 0.0003;
@@ -75,8 +73,6 @@ pub(super) struct Crowding {
     /// The queueing delays of the last two reports, the latest first.
     delays: [f64; 2],
     peak_delay: f64,
-    /// When the law last applied.
-    crowded_at: Instant,
     share: Option<Share>,
 }
 
@@ -128,17 +124,6 @@ impl Crowding {
             && (now - self.outlasted_at).as_secs_f64() > FOREIGN_MEMORY
     }
 
-    /// A queue has outlasted the link's backoff. `refuted_at` is when a drain last emptied such a queue. Returns whether
-    /// this law applies, and the link must not compete.
-    pub fn record_standing_queue(&mut self, now: Instant, refuted_at: Instant, sample: LossSample) -> bool {
-        if (now - refuted_at.max(self.crowded_at)).as_secs_f64() < CROWD_MEMORY && self.may_be_own_queue(now) {
-            let min_response_time = sample.path_rtt + RESPONSE_MARGIN;
-            let window = (sample.delivered_rate * min_response_time).clamp(MIN_WINDOW, MAX_SMALL_FLIGHT);
-            self.share.get_or_insert(Share { window, min_response_time, queued_at: now });
-        }
-        self.share.is_some() && (now - self.drained_at).as_secs_f64() < MAX_OWN_QUEUE_AGE
-    }
-
     /// `byte_count` bytes have arrived with a queueing delay of at least `delay`.
     pub fn record_report(&mut self, now: Instant, byte_count: f64, delay: f64) {
         let (delay, get_age) = (delay.min(MAX_DELAY), |time: Instant| (now - time).as_secs_f64());
@@ -153,7 +138,6 @@ impl Crowding {
         let is_short = delay < (SHORT_FRACTION * self.peak_delay).clamp(MIN_SHORT_DELAY, LONG_DELAY);
         self.drained_at = if is_short { now } else { self.drained_at };
         let Some(share) = &mut self.share else { return };
-        self.crowded_at = now;
         let response_time = share.min_response_time + delay;
         let queued_bytes = share.window * delay / response_time;
         share.queued_at = if queued_bytes > QUEUED_BYTES / 2.0 { now } else { share.queued_at };

@@ -497,7 +497,6 @@ impl RateController {
         }
         let previous = std::mem::replace(&mut self.last_reported, *record);
         let (rtt, in_flight_bytes) = ((now - record.sent_at).as_secs_f64(), self.count_in_flight_bytes());
-        let was_competing = self.is_competing();
         let delay = match delays {
             Some(delays) => {
                 // On a narrow link, the session's own traffic can queue that much in both directions.
@@ -510,12 +509,6 @@ impl RateController {
             // The RTT includes the other direction's queue, so it can only show that this one has become shorter.
             None => self.estimator.queue_delay.min(rtt - self.estimator.path_rtt),
         };
-        if !was_competing && self.is_competing() && self.share_rate.is_infinite() {
-            let (refuted_at, sample) = (self.baseline.refuted_at, self.get_crowding_sample(None));
-            if self.crowding.record_standing_queue(now, refuted_at, sample) {
-                self.baseline.stop_competing();
-            }
-        }
         // A step of delay that a kernel may have caused counts once the next report confirms it.
         let is_step = may_be_held && delay > self.estimator.queue_delay + MIN_STEP * self.estimator.get_round();
         self.is_step_pending = is_step && !self.is_step_pending;
