@@ -1,8 +1,19 @@
 # Links that compete with each other
 
-**Decision: a competing link tolerates at most 0.5 s more queue than a drain of all links has left. After a drain has emptied the queue, the
-next standing one starts the [law for crowded links](crowded-links.md) instead of a competition. A session sends no copies beside a slow
+**Decision: a competing link tolerates at most 0.5 s more queue than a drain of all links has left. A session sends no copies beside a slow
 transfer behind a shared queue.** It costs a lone link a part of its share beside CUBIC, above all in small buffers.
+
+**The tables include a rule that has since been removed:** after a drain had emptied the queue, the next standing one started the
+[law for crowded links](crowded-links.md). It [starved a few laptops beside TCP](bugs/crowded-beside-tcp.md), and was the first suspect, unconfirmed, when
+a full-size run collapsed, since that law switches long bursts off. Without it, over three seeds, no case is interrupted, but long queues stay at about the allowance:
+
+| Router | Goodput, % | Slowest over mean, % | Keystroke p50 and p99, ms |
+|---|---|---|---|
+| 2 Mbit/s, 20 downloads | 79 | 64 | 154, 408 |
+| A queue of 1.5 s | 83 | 46 | 660, 1,594 |
+| 10 Mbit/s | 87 | 19 | 128, 262 |
+| 40 Mbit/s, 100 clients, a queue of 4 s | 87 | 29 | 341, 911 |
+| Eight clients after CUBIC | 87 | 38 | 155, 588 |
 
 ## Problem
 
@@ -31,6 +42,9 @@ Simulator, means of four to six seeds, seconds 30 to 60. A model chose the const
 | 40 Mbit/s, 100 clients, a queue of 4 s, seconds 15 to 40 | 86 → 88 | 4 → 41 | 2,265, 5,004 → 106, 216 | 568 → 0 |
 | Eight clients, from 10 s after CUBIC has left a queue of 1.5 s | 86 → 88 | 19 → 60 | 807, 2,579 → 122, 267 | 5 → 0 |
 
+On real processes both ends type twice a second, which leaves about 70% for payload (calculated). Twenty downloads through 2 Mbit/s got 64 and 71%, uploads 68%, and
+downloads beside a key every 2 s 75%, with 0 to 10 interruptions. At 4 Mbit/s with a queue of 1 s they got 79%. **A queue of 60 ms still collapses there:** 25% and 258 interruptions.
+
 A lone link's goodput beside CUBIC fell from 31 to 27% and from 40 to 37% in a queue of 400 ms, from 13 to 9% in one of 100 ms, and from 19 to 11% in one of 40 ms.
 
 ## What each change gained
@@ -45,6 +59,7 @@ They were added in this order, so compare only within a row.
 | The law for crowded links after a drain has emptied the queue | 302 ms | 108 |
 | A competing link's floor is four packets per RTT, and the ends of drains are aligned | A queue of 1.5 s: 733 ms | 368 |
 | Lasting loss with a tiny flight needs no delay, and every loss lowers a crowded link's window | 60 ms and four keys a second: goodput 56%, 47 interruptions | 72%, 8 |
+| A competing link's drain lasts while its probes find less queue | A queue of 1.5 s: p50 329 ms | 174 |
 | A queue is short below half of its peak, up to 100 ms | 2 Mbit/s: slowest 47%, p50 201 ms | 82%, 145 |
 
 ## Failures and wrong guesses

@@ -53,10 +53,11 @@ Real processes, with the testers' scripts, on four vCPUs of a host with a load a
 
 | Case | Before, from the reports | After |
 |---|---|---|
-| links-5: one-way keystroke p99 from 10 s after the upload | 3.2 to 6.5 s, from 45 s after it | 0.22 s |
-| Six downloads on 512 kbit/s | 9 s | 0.39 s |
-| links-8: slowest over mean | 44 to 58% | 97% |
-| links-7 | 47 to 50% | 89% |
+| links-5: one-way keystroke p99 from 10 s after the upload | 3.2 to 6.5 s, from 45 s after it | 0.11 to 0.22 s in four runs at 1 to 2 Mbit/s |
+| Six downloads on 512 kbit/s | 9 s | 0.24, 0.39 s |
+| The rate falls tenfold, from 10 s after it | 5.5 s | 0.12, 1.4 and **4.1 s**, the last with 16 interruptions |
+| links-8: slowest over mean | 44 to 58% | 89 to 97% in four runs at 3 to 12 Mbit/s |
+| links-7 | 47 to 50% | 83 to 98% in four runs at 5 to 14 Mbit/s |
 
 ## Failures and wrong guesses
 
@@ -72,5 +73,8 @@ Real processes, with the testers' scripts, on four vCPUs of a host with a load a
 
 - A replica with a single active link has no port controller, and that link tolerates more queue. With three replicas and nine clients on
   3 Mbit/s, the slowest gets 65% of the mean, after 51%. Replicas behind one policer were not measured.
+- After a tenfold fall of the rate, real queues can outlast 10 s. A likely cause, not traced, is a false competition that starts from half of the old peak.
+- A relay's port has no such controller. With three ports of 40 Mbit/s, the simulator adds 26 ms at p99 for two clients, as before, and 68 for eight, after 55.
+  The median alone is 14 to 29 ms, since a keystroke crosses eight links that each hold their target. The target of 10 ms needs a rate below the port's, and no queue.
 - Heartbeats take 36% of 512 kbit/s with 48 links, so downloads get 30 to 45% of it.
 - Relays of 0.3.0 report no losses, so uploads through them meet a policer one by one.
