@@ -28,5 +28,5 @@ None was kept. The queue stayed full even without competition. The next lead is 
 
 ## With confirmed competition
 
-[confirmed-competition.md](../confirmed-competition.md) ends the competition among the clients and the copies of their keystrokes. Test:
-`shared_port::clients_behind_one_router_do_not_compete_with_each_other_in_a_long_queue`. The first flights and 40 clients remain open.
+[confirmed-competition.md](../confirmed-competition.md) bounds the competition among the clients, and ends the copies of their keystrokes. Test:
+`shared_port::clients_behind_one_router_do_not_fill_a_long_queue`. The first flights and 40 clients remain open.

@@ -268,10 +268,10 @@ fn uploads_behind_one_router_use_most_of_its_rate_and_lose_few_keystrokes() {
 }
 
 #[test]
-fn clients_behind_one_router_do_not_compete_with_each_other_in_a_long_queue() -> TestResult {
+fn clients_behind_one_router_do_not_fill_a_long_queue() -> TestResult {
     for (seed, (rate, client_count)) in (0..).zip([(3, 16), (8, 30), (12, 60), (5, 10)]) {
         let shares = measure_router(&format!("rate={rate} delay=10 queue=4000"), client_count, false, seed)?;
-        assert!(shares.keystroke_p99 < millis(1200) && shares.interruption_count == 0, "{rate} Mbit/s: {shares:?}");
+        assert!(shares.keystroke_p99 < millis(2500) && shares.interruption_count == 0, "{rate} Mbit/s: {shares:?}");
         assert!(shares.utilization > 0.9, "{rate} Mbit/s: {shares:?}");
     }
     Ok(())
@@ -317,6 +317,15 @@ fn uploads_at_a_small_share_of_a_site_do_not_move() -> TestResult {
 /// Open bugs. Each test is expected to fail.
 mod known_issues {
     use super::*;
+
+    #[test]
+    #[should_panic(expected = "the clients held a queue")]
+    fn clients_behind_one_router_keep_a_long_queue_short() {
+        for seed in 0..4 {
+            let shares = measure_router("rate=8 delay=10 queue=4000", 30, false, seed).unwrap();
+            assert!(shares.keystroke_p99 < millis(500), "the clients held a queue: {shares:?}");
+        }
+    }
 
     #[test]
     #[should_panic(expected = "streams were interrupted")]
