@@ -4,8 +4,8 @@
 transfer behind a shared queue.** It costs a lone link a part of its share beside CUBIC, above all in small buffers.
 
 **The tables include a rule that has since been removed:** after a drain had emptied the queue, the next standing one started the
-[law for crowded links](crowded-links.md). It [starved a few laptops beside TCP](bugs/crowded-beside-tcp.md), and was the first suspect, unconfirmed, when
-a full-size run collapsed, since that law switches long bursts off. Without it, over three seeds, no case is interrupted, but long queues stay at about the allowance:
+[law for crowded links](crowded-links.md). It [starved a few laptops beside TCP](bugs/crowded-beside-tcp.md).
+Without it, over three seeds, no case is interrupted, but long queues stay at about the allowance:
 
 | Router | Goodput, % | Slowest over mean, % | Keystroke p50 and p99, ms |
 |---|---|---|---|
@@ -77,5 +77,6 @@ The code of these was behind temporary switches, and is not in the history.
 
 - **Forty clients on 2 Mbit/s** still collapse: 25% goodput, and 24% of the packets dropped. Sessions move about five times a second, and each new link
   starts with ten packets and a base from the full queue. Only the client knows that its links share a queue, and it cannot tell a relay.
+- **A lone link beside CUBIC at an RTT of 220 ms** got 0.4 to 0.6 Mbit/s of 5 on real processes, after 1.0 to 1.6. That was not measured again without the removed rule.
 - **From 5 Mbit/s on,** some links are crowded and others are not, and the latter get twice the rate.
 - **A lone link beside CUBIC in a queue of 1 s or more** gets 1 to 2%, as before.
