@@ -33,9 +33,11 @@ An entry now counts as slow only if another link has answered sooner meanwhile.
 |---|---|---|
 | Before, three runs | 81,000 to 83,000 | 5.9 to 6.2, 7.1 to 7.5 |
 | After, one run | 56,000, with the first standbys | 4.5, 5.2 |
+| 14,400 sessions and one binary with the old rule, one run | 79,000 | 4.9, 5.8 |
+| The same with the new rule | 59,000 | 3.8, 4.2 |
 
 The generator's two threads are the limit, and spend about half of their time in X25519. That part alone needs about 2.1 s, so the return takes 2.5 times its handshakes, against a target of 2.
-100,000 sessions were not run again.
+100,000 sessions were not run again. In the last run with the old rule, one end alone reported one stream's break. Its logs were not kept, so the cause is unknown.
 
 **Wrong guess: the connector refused circuits that had already cost three handshakes.** No relay counted such a refusal.
 
