@@ -9,4 +9,4 @@ and finished the draining circuit. The connector saw no alternative, and reporte
 
 **Fix.** A finished circuit beside any other subflow starts an outage without a report. A reply ends that, and parking reports it otherwise.
 
-**Test.** `failure::silence::a_drain_after_a_silence_of_the_standby_interrupts_no_stream` in the simulator.
+**Test.** `a_finished_circuit_beside_a_failed_standby_interrupts_no_stream` in `weir-proto`. The cause was read from the logs and the code: a simulated pause and drain did not show it.

@@ -185,25 +185,6 @@ fn a_client_behind_a_queue_of_seconds_refuses_no_open_as_offline() -> TestResult
     Ok(())
 }
 
-/// The connector has had `ClientSilent` on the standby, and nothing on that subflow since.
-#[test]
-fn a_drain_after_a_silence_of_the_standby_interrupts_no_stream() -> TestResult {
-    for seed in 0..24 {
-        let (mut simulation, client) = start_simulation(create_topology(6), seed)?;
-        simulation.expectation = Expectation::Safety;
-        let handle = simulation.add_stream(StreamPlan::keystrokes(client, 0, seconds(3600), 2));
-        simulation.run_for(seconds(6))?;
-        simulation.inject_fault(Fault::Pause(client))?;
-        simulation.schedule_fault(seconds(5 + 2 * seed), Fault::Recover(client));
-        simulation.run_for(seconds(8 + 2 * seed))?;
-        let (count, path) = (count_interruptions(&simulation), simulation.get_path(handle).unwrap());
-        simulation.inject_fault(Fault::Drain(path[seed as usize % 3]))?;
-        simulation.run_for(seconds(10))?;
-        assert_eq!(count_interruptions(&simulation), count, "seed {seed}");
-    }
-    Ok(())
-}
-
 /// A connector of release 0.3.0 resets a stream with the shortest lease 1.3 s after `ClientSilent`.
 #[test]
 fn the_silence_of_a_client_without_keep_while_silent_reaches_its_connector_within_3500_ms() -> TestResult {

@@ -352,7 +352,7 @@ fn a_revocation_at_any_time_of_the_handover_cuts_the_streams() -> TestResult {
 fn random_scenarios_with_upgrades_keep_every_promise() {
     let (summary, failures) = explore_seeds(FIRST_UPGRADE_SEED..FIRST_UPGRADE_SEED + 80, 2);
     assert_eq!(failures, []);
-    assert!(summary.resumed_count > 60, "{summary:?}");
+    assert!(summary.resumed_count > 80, "{summary:?}");
 }
 
 /// The predecessor's relays and the successor's own choice differ, and together exceed `relay_count`.

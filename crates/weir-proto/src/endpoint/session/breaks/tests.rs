@@ -144,6 +144,17 @@ fn a_lost_standby_interrupts_no_stream_at_the_client() {
     assert_eq!(ends[CLIENT].interruptions, [(Instant::ZERO, None)]);
 }
 
+#[test]
+fn a_finished_circuit_beside_a_failed_standby_interrupts_no_stream() {
+    let (mut ends, now) = ([End::new(true), End::new(false)], Instant::ZERO + Duration::from_secs(100));
+    [Step::Open, Step::Fail(CONNECTOR, 1)].into_iter().for_each(|step| apply_step(&mut ends, now, step));
+    let (End { engine, key, .. }, cause) = (&mut ends[CONNECTOR], Teardown::new(Reason::Finished));
+    engine.report_subflow_failure(now, *key, get_circuit(0), (&cause, None), MAX_MEASURED_SILENCE);
+    assert!(engine.sessions[*key].outage().is_some());
+    apply_step(&mut ends, now, Step::Answer(CONNECTOR, 1));
+    assert_eq!(ends[CONNECTOR].interruptions, [(Instant::ZERO, None)]);
+}
+
 proptest! {
     #![proptest_config(crate::create_property_config(10_000))]
 
