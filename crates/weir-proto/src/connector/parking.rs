@@ -8,7 +8,7 @@
 //! interrupted gives way until they have had time to return, and for as long as some of them still do.
 //!
 //! Nor does a short silence while other sessions return from theirs. That is congestion, and an eviction would trade an
-//! online client's streams for a new one.
+//! online client's streams for a new one. Returns say little about one service or identity, so their limits ignore this.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -183,8 +183,7 @@ impl Parking {
         &self,
         keys: &'a BTreeSet<ParkingKey>,
     ) -> impl Iterator<Item = &'a ParkingKey> + use<'a> {
-        let end = self.get_evictable_end();
-        self.list_evictable_ranges().flat_map(|range| keys.range(range)).take_while(move |key| key.0 < end)
+        self.list_evictable_ranges().flat_map(|range| keys.range(range))
     }
 
     /// Sessions that have failed since this time may only be congested.
@@ -320,6 +319,7 @@ impl Parking {
     fn evict_oldest(&mut self) -> bool {
         let large = self.large_identities.iter().map(|identity| &self.by_identity[identity].keys);
         let oldest = large.filter_map(|keys| self.list_evictable_keys(keys).next()).min();
+        let oldest = oldest.filter(|key| key.0 < self.get_evictable_end());
         self.evict_session(oldest.or_else(|| self.list_evictable_sessions().next().map(|it| it.0)).copied())
     }
 

@@ -328,6 +328,7 @@ fn sessions_that_return_in_turn_from_an_upgrade_or_a_sites_outage_are_not_evicte
 }
 
 /// Clients are silent for 8 s in turn, as behind a full queue, and another one opens a stream every second.
+/// A service's own limit must admit those streams all the same.
 #[test]
 fn new_streams_evict_no_client_of_a_congested_network_but_one_that_stays_away() -> TestResult {
     for is_service_limited in [false, true] {
@@ -343,6 +344,7 @@ fn new_streams_evict_no_client_of_a_congested_network_but_one_that_stays_away() 
         let handles: Vec<Vec<_>> =
             clients[1..].iter().map(|&it| (0..10).map(|_| simulation.add_stream(plan(it))).collect()).collect();
         simulation.run_for(seconds(5))?;
+        let mut downloads = Vec::new();
         for second in 0..70 {
             let client = clients[1 + second / 2 % 5];
             if second % 2 == 0 {
@@ -353,12 +355,16 @@ fn new_streams_evict_no_client_of_a_congested_network_but_one_that_stays_away() 
                 simulation.inject_fault(Fault::Crash(clients[6]))?;
             }
             if second >= 10 {
-                simulation.add_stream(StreamPlan::download(clients[0], 0, 100));
+                downloads.push(simulation.add_stream(StreamPlan::download(clients[0], 0, 100)));
             }
             simulation.run_for(seconds(1))?;
         }
         let evicted = handles.iter().map(|it| it.iter().any(|&handle| is_evicted(&simulation, handle)));
-        assert_eq!(evicted.collect::<Vec<_>>(), [false, false, false, false, false, true], "{is_service_limited}");
+        if is_service_limited {
+            assert!(downloads[10..].iter().all(|&handle| simulation.get_stream(handle).is_complete()));
+        } else {
+            assert_eq!(evicted.collect::<Vec<_>>(), [false, false, false, false, false, true]);
+        }
     }
     Ok(())
 }
