@@ -1,0 +1,13 @@
+# false-stall: a client takes a canceled deadline for a stall of its process
+
+Status: fixed
+
+Found by a model developer, in traces of a ship's link.
+
+**How it showed.** A transfer kept one bulk connection for 17 s and got half of the link. The client's margin for late replies was 0.9 s, which also postpones its hedges and moves. It happened in the simulator and on real processes.
+
+**Cause.** The client measures how late it wakes after its next deadline. A write can cancel that deadline. If an event then asked for a tick at once, the time since the canceled deadline counted as a stall.
+
+**Fix.** Each write moves the recorded deadline too.
+
+**Test.** `rate_control::access_link::random_loss_on_a_long_path_costs_a_typists_transfer_little` covers the link on which it showed.
