@@ -429,6 +429,11 @@ impl<T: Copy> Link<T> {
         self.bulk.get_estimate(now)
     }
 
+    /// Whether the connections beyond `RENO_CONNECTION_COUNT` should have BBR.
+    pub fn prefers_bbr(&self) -> bool {
+        self.bulk.prefers_bbr()
+    }
+
     pub fn has_bulk_connection(&self) -> bool {
         self.count_bulk_connections() > 0
     }

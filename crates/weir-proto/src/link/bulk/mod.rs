@@ -356,6 +356,10 @@ impl BulkTransport {
         }
     }
 
+    pub fn prefers_bbr(&self) -> bool {
+        self.outbound.as_ref().is_some_and(|outbound| outbound.prefers_bbr())
+    }
+
     pub fn has_unreported_records(&self) -> bool {
         self.outbound.as_ref().is_some_and(|outbound| outbound.sender.has_unreported_records())
     }
