@@ -40,6 +40,8 @@ Each entry is one design decision: the problem, every option with its numbers, a
 - [Rate control](congestion-control.md)
 - [Keeping a link's rate](kept-rate.md)
 - [Starts that spare keystrokes, and repairs under loss](transfer-start.md)
+- [A typist's transfer on a ship](lossy-long-links.md)
+- [Acknowledgements on a narrow uplink](acknowledgements.md)
 - [One controller for a connector's port](shared-bottleneck.md)
 - [Many clients behind one slow router](crowded-links.md)
 - [Whose queue a site's port holds, its policer, and its replicas](port-competition.md)

@@ -1,0 +1,23 @@
+# small-writes: streams of small writes delay keystrokes and interrupt streams at 128 kbit/s
+
+Status: partly fixed
+
+Found by a model developer of the [write pacer](../lanes.md).
+
+**How it showed.** Three streams that each write 40 bytes every 20 ms need a third of the link. In the simulator they interrupted streams in 16 of 32 seeds, and a keystroke took up to 17 s.
+
+**Cause.** Late replies started copies, which tripled the load behind the session's own queue. The pacer's interval is bounded, because a queue may be another program's, so the batches stayed above the link's rate. And the pacer needs two RTTs to start, in which eight such streams write seconds of cells.
+
+**Fix.** Once the longest interval leaves a queue, writes beyond a typist's 2 kB/s take a paced lane, under the link's controller, and the session sends no copies. 32 unanswered messages that are 40 ms late start the pacer at once. A stream with fewer than four writes in quick succession keeps its lane.
+
+| Streams | Seeds of 32 with an interruption, before | After | Longest keystroke in s, median before | After |
+|---|---|---|---|---|
+| 1 | 6 | 0 | 1.3 | 1.2 |
+| 3 | 16 | 3 | 2.8 | 1.8 |
+| 8 | 18 | 2 | 3.8 | 1.7 |
+
+**Failed attempt.** Sending such writes to the paced lane without batching them gave each a cell there too. The short lane then held a minute of cells, and keystrokes that had fallen into it waited 30 s.
+
+**Still open.** 30 such streams, which offer four times the link's rate, interrupt streams in half of the seeds during their first seconds. The first flight of a paced lane takes the interactive connection, and overflows a queue of six packets. 64 opens with data are unchanged.
+
+**Test.** `slow_ports::small_writes_at_128_kbit_s_rarely_interrupt_a_stream`.
