@@ -1,7 +1,7 @@
 # A typist's transfer on a ship
 
 **Decision: on a long path, a lost packet is no reason to move a transfer that delivers, to hedge its replies, or to batch keystrokes.**
-Copies keep covering keystrokes while a loss lasts, and bulk connections change from Reno to CUBIC after their first loss.
+Copies keep covering keystrokes while a loss lasts, and bulk connections change from Reno to CUBIC after their first loss there.
 
 ## Problem
 

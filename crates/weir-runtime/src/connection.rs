@@ -54,7 +54,7 @@ pub(crate) struct ConnectionIo {
     /// The kernel may hold more than a heartbeat for this socket.
     was_busy: bool,
     has_tried_bbr: bool,
-    has_left_slow_start: bool,
+    has_tried_cubic: bool,
     /// The kernel's totals at the last call of `take_segment_counts`.
     segment_counts: platform::SegmentCounts,
     /// `Some` on the side that dialed.
@@ -100,7 +100,7 @@ impl ConnectionIo {
             unsent_limit: platform::UNSENT_LIMIT,
             was_busy: false,
             has_tried_bbr: false,
-            has_left_slow_start: false,
+            has_tried_cubic: false,
             segment_counts: Default::default(),
             dialed_route: None,
             carried_size: 0,
@@ -288,18 +288,18 @@ impl ConnectionIo {
         (counts.sent.wrapping_sub(earlier.sent), counts.lost.wrapping_sub(earlier.lost) as i32)
     }
 
-    /// Also replaces Reno: by BBR if `prefers_bbr`, or else by CUBIC after the first slow start, which CUBIC would end
-    /// early. Under random loss on a long path, its window is about twice Reno's.
+    /// Also replaces Reno, by BBR if `prefers_bbr` and by CUBIC if the state prefers that.
     pub fn get_kernel_state(&mut self, prefers_bbr: bool) -> Option<KernelState> {
         let platform::SendState { window_bytes, rtt, is_in_slow_start, lost_count } =
             platform::get_send_state(&self.socket).ok()?;
+        let state = KernelState { window_bytes, rtt, is_in_slow_start, lost_count };
         if prefers_bbr && !std::mem::replace(&mut self.has_tried_bbr, true) {
             platform::prefer_congestion_control(&self.socket, "bbr");
         }
-        if !is_in_slow_start && !std::mem::replace(&mut self.has_left_slow_start, true) {
+        if state.prefers_cubic() && !std::mem::replace(&mut self.has_tried_cubic, true) {
             platform::prefer_congestion_control(&self.socket, "cubic");
         }
-        Some(KernelState { window_bytes, rtt, is_in_slow_start, lost_count })
+        Some(state)
     }
 
     /// Returns the kernel memory of the bytes that are unsent or unacknowledged. Only Linux reports it.

@@ -176,8 +176,7 @@ impl Simulation {
         let algorithm = match connection {
             Connection::Interactive => TcpAlgorithm::Cubic,
             Connection::Bulk(RENO_CONNECTION_COUNT..) if self.topology.has_linux_kernels => TcpAlgorithm::LossTolerant,
-            // The driver changes to CUBIC at the first loss, and the model has the same slow start for both.
-            Connection::Bulk(_) if self.topology.has_linux_kernels => TcpAlgorithm::Cubic,
+            Connection::Bulk(_) if self.topology.has_linux_kernels => TcpAlgorithm::RenoThenCubic,
             Connection::Bulk(_) => TcpAlgorithm::Reno,
         };
         let socket = self.network.create_connection(&self.topology, dialer, relay, algorithm);

@@ -25,6 +25,10 @@ const REPAIR_FACTOR: u32 = 8;
 /// A busy host or a single timeout can delay a record for less.
 const MIN_REPAIR_DELAY: Duration = Duration::from_secs(1);
 const MAX_REPAIR_TIME: Duration = Duration::from_secs(10);
+/// It gets that time at once after a working connection has lost this many packets together, or one at this rate of loss.
+const HEAVY_LOSS_COUNT: u32 = 8;
+const HEAVY_LOSS_RATE: f32 = 0.01;
+const HEAVY_LOSS_MEMORY: Duration = Duration::from_secs(20);
 /// For this long after a loss, records alternate between connections, so that the next loss shows as reordering.
 const LOSS_MEMORY: Duration = Duration::from_secs(60);
 /// A record is lost if one that was sent a quarter of an RTT and this much later has arrived.
@@ -71,6 +75,10 @@ pub(super) struct Outbound {
     progress_at: Instant,
     /// The longest time that a record has taken within `LOSS_MEMORY`, and when it arrived.
     slowest_delivery: (Duration, Instant),
+    /// The connection of the last report's newest record.
+    reported_connection: Connection,
+    /// Until then, a missing record is probably waiting for retransmission timeouts.
+    heavy_loss_until: Instant,
 }
 
 impl Outbound {
@@ -80,6 +88,8 @@ impl Outbound {
         Self {
             progress_at,
             slowest_delivery,
+            reported_connection: Connection::Interactive,
+            heavy_loss_until: Instant::ZERO,
             sender,
             controller: RateController::new(rtt),
             repairs: RepairQueue::default(),
@@ -304,6 +314,7 @@ impl Outbound {
         let Some((connection, newest)) = sender.apply_counts(report.record_counts, &mut byte_count)? else {
             return Ok(());
         };
+        self.reported_connection = connection;
         let (rtt, in_flight) = (controller.get_path_rtt(), controller.count_in_flight_bytes());
         if let Some(oldest) = oldest {
             let has_arrived = sender.get_oldest_record().is_none_or(|record| record.sent_at > oldest.sent_at);
@@ -366,6 +377,12 @@ impl Outbound {
             let state = get_state(connection).filter(is_end_to_end);
             let loss = sender.apply_kernel_state(now, connection, state, controller.is_competing());
             loss.packet_count.into_iter().for_each(|count| controller.count_lost_packets(count));
+            // A connection that has failed loses its whole flight too, but delivers nothing.
+            let is_heavy = loss.packet_count >= Some(HEAVY_LOSS_COUNT)
+                || (loss.packet_count > Some(0) && controller.get_estimate(now).loss_rate > HEAVY_LOSS_RATE);
+            if is_heavy && connection == self.reported_connection {
+                self.heavy_loss_until = now + HEAVY_LOSS_MEMORY;
+            }
             if loss.first_record.is_some() || loss.packet_count > Some(0) {
                 self.unreported_loss_count = self.unreported_loss_count.saturating_add(loss.packet_count.unwrap_or(1));
                 controller.check_crowding(now, state.map(|state| state.rtt));
@@ -405,6 +422,7 @@ impl Outbound {
         }
         let delay = Some(self.slowest_delivery.0.saturating_sub(rtt)).filter(|&delay| delay >= MIN_REPAIR_DELAY);
         let repair_time = (REPAIR_FACTOR * delay.unwrap_or_default()).min(MAX_REPAIR_TIME);
+        let repair_time = if now < self.heavy_loss_until { MAX_REPAIR_TIME } else { repair_time };
         now > record.sent_at.max(self.backoff_end).max(self.progress_at)
             + (STALL_TIMEOUT + 2 * rtt).max(8 * rtt).max(repair_time)
     }
