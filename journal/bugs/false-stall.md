@@ -10,4 +10,4 @@ Found by a model developer, in traces of a ship's link.
 
 **Fix.** Each write moves the recorded deadline too.
 
-**Test.** `rate_control::access_link::random_loss_on_a_long_path_costs_a_typists_transfer_little` covers the link on which it showed.
+**Test.** `rate_control::access_link::a_client_that_never_stalls_has_no_margin`.

@@ -16,6 +16,10 @@ its session's last marked cell, for at most 30 s more. At 20 kbit/s for each dow
 above 19 ms. At 8 kbit/s, keystrokes still took up to 25 s and a few streams were interrupted; that cause was not found. A later model
 tester also saw `mbit_s=5` fail, before the last changes.
 
+**What remains at 8 kbit/s.** A trace of one relay shows a congestion collapse. A share is four cells a second for both directions, and a session's own probes and
+replies take over two. The relay sent about 450 interactive cells and 160 pongs a second, and its 200 downloads got 16 kB in 30 s. Circuits then miss their 10 s: 602 were lost, and 2,080
+builds started, whose handshakes have priority too. A fix must scale those probes and that timeout with the share, which a client does not know. It was not attempted.
+
 **Tests.** The simulator's `bandwidth_limit::keystrokes_do_not_wait_while_many_downloads_start`, which fails without the fix.
 `bandwidth_limit::known_issues` shows what remains.
 

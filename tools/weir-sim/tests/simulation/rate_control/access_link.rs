@@ -1,9 +1,10 @@
-//! One client's access link when it is asymmetric, or long and lossy.
+//! One client's access link when it is asymmetric, policed, or long and lossy.
 
 use std::time::Duration;
 
 use weir_directory::Role;
-use weir_sim::{DrawnLink, Expectation, Failure, LinkLocation, LoadTrial, StreamPlan, TcpAlgorithm};
+use weir_proto::wire::{Frame, Item, read_item};
+use weir_sim::{DrawnLink, Expectation, Failure, LinkConfig, LinkLocation, LoadTrial, StreamPlan, TcpAlgorithm};
 
 use super::{check_values, get_added_p99_ms};
 use crate::support::*;
@@ -80,4 +81,45 @@ fn random_loss_on_a_long_path_costs_a_typists_transfer_little() {
     let results: Vec<_> = (0..16).map(|seed| run_trial(seed).unwrap()).collect();
     check_values(&results, |it| it.goodput_share, 0.69..1.0, 0.55..1.0);
     check_values(&results, get_added_p99_ms, 0.0..170.0, 0.0..1500.0);
+}
+
+/// The lost flight needs retransmission timeouts, which closed the link in one seed of five.
+#[test]
+fn a_policer_of_1_mbit_s_that_starts_during_a_download_rarely_interrupts_a_stream() {
+    assert_failure_count(1..=32, 2, "no fault touched", |seed| {
+        let (mut simulation, client) = start_simulation(create_topology(6), seed)?;
+        simulation.steps_per_conservation_check = 10_000;
+        let link: LinkConfig = "rate=20 delay=50 queue=1000".parse().unwrap();
+        simulation.update_port(client, |_| link);
+        simulation.add_stream(StreamPlan::keystrokes(client, 0, millis(200), 200));
+        simulation.add_stream(StreamPlan { start_delay: seconds(8), ..StreamPlan::download(client, 0, 1 << 30) });
+        simulation.run_for(seconds(11))?;
+        simulation.set_link_config(LinkLocation::Downlink(client), link.with_rate_mbit(1.0).with_policer(20_000));
+        simulation.run_for(seconds(15))
+    });
+}
+
+/// A client adds the margin for its stalls to the heartbeat interval that it announces.
+#[test]
+fn a_client_that_never_stalls_has_no_margin() -> TestResult {
+    for seed in 0..24 {
+        let (mut simulation, client) = start_simulation(create_topology(3), seed)?;
+        simulation.expectation = Expectation::Safety;
+        simulation.update_port(client, |_| "rate=2 delay=350 queue=1000 loss=0.03".parse().unwrap());
+        simulation.interceptor = Some(Box::new(move |route, record| {
+            let mut bytes = record.clone();
+            let mut rest = bytes.as_mut_slice();
+            while route.source == client && !rest.is_empty() {
+                if let Item::Frame(Frame::Ping { heartbeat_ms, .. }) = read_item(&mut rest).unwrap() {
+                    assert_eq!(heartbeat_ms % 500, 0, "heartbeat_ms = {heartbeat_ms} with seed {seed}");
+                }
+            }
+            vec![record]
+        }));
+        for _ in 0..10 {
+            simulation.add_stream(StreamPlan::download(client, 0, 30_000));
+            simulation.run_for(seconds(6))?;
+        }
+    }
+    Ok(())
 }
