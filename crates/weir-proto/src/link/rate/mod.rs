@@ -115,6 +115,8 @@ pub(super) struct RateController {
     loss_limit: LossLimit,
     crowding: Crowding,
     reverse_queue: ReverseQueue,
+    /// The peer is behind an access link. A relay's late reports are its host's stalls, and no queue.
+    pub may_have_narrow_uplink: bool,
     /// As of the last record.
     pub pings: PingBaseline,
     /// The last report has shown a step of delay that has been ignored.
@@ -149,6 +151,7 @@ impl RateController {
             loss_limit: LossLimit::default(),
             crowding: Crowding::default(),
             reverse_queue: ReverseQueue::default(),
+            may_have_narrow_uplink: false,
             pings: PingBaseline::default(),
             is_step_pending: false,
             is_transfer: false,
@@ -520,7 +523,8 @@ impl RateController {
                     interval: (record.sent_at - previous.sent_at).as_secs_f64(),
                 };
                 // A port's or a CPU's other links delay reports too.
-                let may_test = self.is_transfer && !self.is_port_limited() && !self.is_cpu_busy();
+                let may_test =
+                    self.may_have_narrow_uplink && self.is_transfer && !self.is_port_limited() && !self.is_cpu_busy();
                 delay + self.reverse_queue.record_report(now, sample, may_test) - self.get_slack()
             }
             // The RTT includes the other direction's queue, so it can only show that this one has become shorter.
