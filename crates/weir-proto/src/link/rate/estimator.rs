@@ -190,6 +190,11 @@ impl Estimator {
         MIN_ROUND.max(self.path_rtt + self.queue_delay.min(self.allowance))
     }
 
+    /// Whether a single packet takes longer than the jitter that the target may cover.
+    pub fn is_narrow(&self) -> bool {
+        self.rate * MAX_JITTER_TARGET < PACKET
+    }
+
     pub fn get_target(&self) -> f64 {
         self.get_weighted_target(self.weight)
     }
@@ -201,7 +206,8 @@ impl Estimator {
 
     fn get_weighted_target(&self, weight: f64) -> f64 {
         // On a long path, a keystroke or a retransmission ahead of a record makes most of the jitter.
-        let min_jitter = JITTER_FLOOR + if self.path_rtt > LONG_RTT { PACKET / self.rate } else { 0.0 };
+        let min_jitter =
+            JITTER_FLOOR + if self.path_rtt > LONG_RTT && !self.is_narrow() { PACKET / self.rate } else { 0.0 };
         MIN_TARGET
             + self.get_shared_target(weight)
             + (JITTER_GAIN * (self.jitter - min_jitter)).clamp(0.0, MAX_JITTER_TARGET + QUEUED_BYTES / self.rate)
@@ -228,7 +234,7 @@ impl Estimator {
     /// Returns the rate that brings `queue_delay` to its target in `duration`.
     pub fn get_pacing_rate(&self, queue_delay: f64, duration: f64) -> f64 {
         // A prediction includes what is in flight, so on a long path an excess need not last for a whole round.
-        let is_excess = queue_delay > self.get_target() && self.allowance == 0.0;
+        let is_excess = queue_delay > self.get_target() && self.allowance == 0.0 && !self.is_narrow();
         let duration =
             if is_excess { duration.min(LONG_RTT).max(MIN_CORRECTION_FRACTION * duration) } else { duration };
         self.rate * (1.0 + (self.get_target() + self.allowance - queue_delay) / duration).max(MIN_GAIN)

@@ -522,9 +522,12 @@ impl RateController {
                     end_offset: record.end_offset,
                     interval: (record.sent_at - previous.sent_at).as_secs_f64(),
                 };
-                // A port's or a CPU's other links delay reports too.
-                let may_test =
-                    self.may_have_narrow_uplink && self.is_transfer && !self.is_port_limited() && !self.is_cpu_busy();
+                // A slow transfer has few acknowledgements, and a port's or a CPU's other links delay reports too.
+                let may_test = self.may_have_narrow_uplink
+                    && !self.estimator.is_narrow()
+                    && self.is_transfer
+                    && !self.is_port_limited()
+                    && !self.is_cpu_busy();
                 delay + self.reverse_queue.record_report(now, sample, may_test) - self.get_slack()
             }
             // The RTT includes the other direction's queue, so it can only show that this one has become shorter.

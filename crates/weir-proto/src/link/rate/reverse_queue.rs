@@ -81,12 +81,12 @@ impl ReverseQueue {
         is_due.then_some(self.delays[0].min(MAX_PAUSE))
     }
 
-    /// Returns the queueing delay that the link's own acknowledgements cause. Without `may_test` the link starts no test.
+    /// Returns the queueing delay that the link's own acknowledgements cause. Without `may_test` that is 0.
     pub fn record_report(&mut self, now: Instant, sample: ReverseSample, may_test: bool) -> f64 {
         let rtt = Duration::from_secs_f64(sample.rtt.max(0.0));
         self.base_rtt.update(now, rtt, BASE_WINDOW);
         let latest = rtt.saturating_sub(self.base_rtt.get().unwrap_or(rtt)).as_secs_f64();
-        let previous = self.delays[0];
+        let [previous, earlier] = self.delays;
         self.delays = [latest, previous];
         let delay = latest.min(previous);
         let is_long = delay >= MIN_TESTED_DELAY && may_test;
@@ -96,21 +96,33 @@ impl ReverseQueue {
         match self.test {
             Test::Paused { end_offset, .. } if sample.end_offset > end_offset => {
                 (self.test, self.tested_at) = (Test::Idle, now);
-                // A queue that had already ended shows nothing.
-                if previous >= MIN_TESTED_DELAY {
-                    let is_own = previous - latest >= MIN_OWN_FRACTION * sample.interval.min(previous);
-                    (self.own_until, self.foreign_delay) =
-                        if is_own { (now + OWN_TIMEOUT, 0.0) } else { (now, latest) };
-                }
+                self.apply_result(now, earlier.min(previous), previous - latest, sample.interval);
             }
             Test::Idle if is_lasting && now - self.tested_at > interval => self.test = Test::Due,
             Test::Due if !is_long => self.test = Test::Idle,
             _ => {}
         }
-        if now >= self.own_until || delay <= TOLERANCE {
+        if now >= self.own_until || delay <= TOLERANCE || !may_test {
             return 0.0;
         }
         self.own_until = now + OWN_TIMEOUT;
         delay - TOLERANCE
+    }
+
+    /// A queue of `delay` has shrunk by `decrease` in a pause of `interval`.
+    fn apply_result(&mut self, now: Instant, delay: f64, decrease: f64, interval: f64) {
+        // A queue that had already ended shows nothing.
+        if delay < MIN_TESTED_DELAY {
+            return;
+        }
+        // No queue shrinks faster than time passes, so more is a retransmitted report or jitter.
+        let has_shrunk = (MIN_OWN_FRACTION * interval.min(delay)..interval + TOLERANCE).contains(&decrease);
+        // Another program's backoff can coincide with one pause, so its queue must shrink in two.
+        let was_foreign = std::mem::take(&mut self.foreign_delay) > 0.0;
+        match has_shrunk {
+            true if was_foreign => {}
+            true => self.own_until = now + OWN_TIMEOUT,
+            false => (self.own_until, self.foreign_delay) = (now, self.delays[0].max(MIN_TESTED_DELAY)),
+        }
     }
 }
