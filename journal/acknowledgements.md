@@ -46,6 +46,9 @@ Beside an upload, a download now keeps its acknowledgements below about half of 
    8 Mbit/s took their own queue for another program's. The pause is now as long as the queue, up to 0.4 s.
 2. **The age of the queue counted from the last short sample.** On a lossy ship two reports that one retransmission had held back then
    started a test, and its pause counted as service time. Real runs lost a fifth of their rate three or four times a minute.
+3. **One pair of reports decided.** A model tester found downloads at 30 to 80% of their former rate beside another program's upload, with jitter or a short
+   queue. The likely cause, which was not traced, is a retransmitted report or CUBIC's backoff that passes for the pause's effect. The queue must now shrink by no
+   more than the pause, and in two tests in a row if it has been another program's. A link below 700 kbit/s ignores the reverse queue. The table precedes these rules.
 
 ## Open
 

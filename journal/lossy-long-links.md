@@ -52,4 +52,5 @@ Neither changed the simulator's means. Both follow real traces, in which one sta
 5. **Seven connections at any rate** left a fast download under 2% loss below half of its rate in 14 of 60 seeds, against 5 with eleven.
 6. **Keeping the short lane in place without a transfer** delayed a stream behind one of three relays with 30% loss.
 7. **A client took a canceled deadline for a stall of its process** ([false-stall](bugs/false-stall.md)), which looked like a limit of the dialer.
-8. **Twenty real trials on four CPUs** added 220 ms to every median. The load generator's own lateness showed it.
+8. **The lower target and the faster correction at 128 kbit/s** took the waits of 5 s after a relay's crash from 4 to 10 of 400 seeds. They now apply from 700 kbit/s on.
+9. **Twenty real trials on four CPUs** added 220 ms to every median. The load generator's own lateness showed it.
