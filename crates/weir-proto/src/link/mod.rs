@@ -313,7 +313,6 @@ impl<T: Copy> Link<T> {
         options: LinkOptions,
         memory: &GossipMemory,
     ) -> Self {
-        let is_peer_endpoint = peer.role != Role::Relay;
         let (is_dialer, is_client_link) = (dial.is_some(), peer.role == Role::Client);
         Self {
             id,
@@ -343,7 +342,7 @@ impl<T: Copy> Link<T> {
             has_unblocked_lane: false,
             deferral: Deferral::default(),
             bulk_limit: BulkLimit::None,
-            bulk: BulkTransport::new(options.tuning.pacing, is_peer_endpoint),
+            bulk: BulkTransport::new(options.tuning.pacing),
             segment_loss: SegmentLoss::default(),
             liveness: Liveness::new(now, options.heartbeat_interval, is_client_link),
             peer_heartbeat_interval: Duration::ZERO,
@@ -428,11 +427,6 @@ impl<T: Copy> Link<T> {
 
     pub fn get_estimate(&self, now: Instant) -> LinkEstimate {
         self.bulk.get_estimate(now)
-    }
-
-    /// Whether the connections beyond `RENO_CONNECTION_COUNT` should have BBR.
-    pub fn prefers_bbr(&self) -> bool {
-        self.bulk.prefers_bbr()
     }
 
     pub fn has_bulk_connection(&self) -> bool {
