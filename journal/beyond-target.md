@@ -4,3 +4,39 @@
 
 Which resource runs out first when the load on the same relays doubles, or rises fivefold, and does the network then refuse work, lose nothing and recover?
 One machine carries an eighth of the target and has no ports that fill. A fifth of the network, 26 hosts, has the same load for each relay as the whole.
+
+## Result
+
+**The first resource is the packet rate of a relay's host,** at 500 to 1,400 Mbit/s with its tunnel. The relay's threads were 25 to 77% busy then, and no node exceeded its buffer limit.
+The network refuses work and has no interruption once the crowd has left, but it is not calm meanwhile: see [packet-collapse](bugs/packet-collapse.md).
+
+`scenarios/beyond-target.toml` on ce7f238e, one run each. Steal was 1 to 48%, and 12 and 9% at the medians. The base load is 1.6 Gbit/s.
+
+| | `twice` | `five-times` |
+|---|---|---|
+| Goodput at the peak, Gbit/s | 2.9 of 3.2 | 3.3 of 8 |
+| Interruptions at the peak, before the faults | 867 | 76,677 |
+| Opens refused as `busy`; at a limit; timed out | 17,137; 0; 0 | 203,748; 8,519; 4,088 |
+| Opens refused as `network_unavailable` or `site_offline`, which was false | 1 | 100 |
+| Streams that Weir reset | 0 | 584, by [eviction](bugs/congestion-eviction.md) |
+| Streams that the generator gave up | 12 | 1,514 |
+| Slowest keystroke in the region's outage, s | 25 | 154 |
+| Interrupted keystrokes in the upgrade, p99, s | 20 | 93 |
+| One-sided reports | 255 | 23,166 |
+| The last interruption after the crowd's end, s | Within 15 | Within 25 |
+| Added p99 from 45 s after it, ms | 189 | 38,000 |
+| Most circuits at a relay; its RSS, MiB | 30,497; 309 | 29,233; 310 |
+
+At five times the load, the next resources were the CPUs of one site's host, its connectors' descriptors, and then their local ports.
+
+## Not traced
+
+- Over 1% of the keystroke streams stayed minutes behind until the transfers had ended. They are probably those of the busiest clients: a stream with a backlog gets an equal share among
+  thousands, which can be below its typing rate. With a site's 20 Mbit/s on one machine, they recovered within 5 s.
+- Six streams stayed parked at a connector after their clients had finished.
+- At twice the load, one link between two relays closed with 3,362 circuits, as a failed connection. Plain TCP between those hosts took under 1 s.
+
+## A false alarm
+
+The checker found two false confirmed offsets. A connector without free ports had reused one while its first stream was still draining, and the checker joined that stream's
+later events to the second. It now joins them by the client's id, and the same records have none.

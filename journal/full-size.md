@@ -104,7 +104,7 @@ Its question: do long bursts, quiet links and the fixes above keep the full size
 
 The same schedule, on a build with every change of this entry and of [lanes](lanes.md), [breaks](breaks.md) and
 [quiet links](quiet-links.md), but before the fixes for a link that becomes much slower.
-[docs/performance/network.md](../docs/performance/network.md) has its figures. The hosts were worse: 26% steal
+The hosts were worse: 26% steal
 at the median, against 11%.
 
 | Before any fault | First run | Second run |

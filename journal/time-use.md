@@ -55,8 +55,7 @@ losses and shorten the tails, and does the network stay calm through a peak of 1
 and the scenario's full length.
 
 The build was 586c3207, which lacks only the law for [crowded links](crowded-links.md). The hosts were better, with 3 to 43% stolen and 11% at the median, and the
-generator is corrected. So the two tables differ for three reasons, and neither shows a change's own gain. [The manual](../docs/performance/network.md) has the run's
-other figures. It cost 270 core-hours.
+generator is corrected. So the two tables differ for three reasons, and neither shows a change's own gain. It cost 270 core-hours.
 
 | Phase | Limit | Half of the hosts | 90% | Last | Relay hosts until the 90%, as above | Why the last were last |
 |---|---|---|---|---|---|---|
@@ -94,3 +93,78 @@ The question: what causes each interruption, late report and failed open at full
 "bad hosts" by their plain TCP's p99, which names no event. One machine does not show these interruptions, and a fifth of the size is calm, so this takes the same
 108 hosts, with a peak of 150 s. Each host now records its CPUs' stalls and its round trips to every relay's host.
 
+The second such run collapsed, on other hosts. Only both builds on the same 108 hosts can tell whether the code or the hosts did that. Each needs the first 30 s of the load.
+
+### The first run (ce7f238e)
+
+Steal was 4 to 58% of a host's runnable time, 17% at the median. All connectors were upgraded in the same second. It cost 142 core-hours, and
+[the manual](../docs/performance/network.md) has its other figures. Two client hosts lost half of their CPUs in the ramp, fell two minutes behind, and then offered all the
+load that they had missed. Until second 310 they dominate every tail.
+
+| Phase | Limit | Half of the hosts | 90% | Last | Relay hosts until the 90%, as above | Why the last were last |
+|---|---|---|---|---|---|---|
+| Open 95% of 250,000 streams | 77 | 77 | 77 | 103 | 4, 3, 26, 14, 54 | Those two hosts, with 51 and 53% stolen |
+| A relay killed, while they overloaded themselves | 0.3 | 1.6 | 13.8 | 14.4 | 7, 6, 41, 7, 39 | One of them, and two half-idle connectors |
+| The same relay killed later | 0.3 | 1.3 | 2.0 | 3.0 | 8, 7, 39, 10, 36 | Half-idle client hosts in Singapore |
+| A relay paused, while they did | 1.4 | 3.2 | 10.1 | 11.8 | 7, 6, 41, 8, 38 | Those two, with 5% idle |
+| A relay cut off from the others | 1.4 | 2.9 | 3.2 | 3.3 | 8, 7, 42, 7, 36 | All alike |
+| A relay throttled to 20 Mbit/s | None | 11.9 | 13.2 | 13.4 | 9, 7, 42, 9, 34 | All alike |
+| A region of six relays cut off | 2.3 | 6.2 | 7.1 | 8.9 | 9, 7, 40, 10, 35 | Queues: the nearest other relays went from 150 to 700 Mbit/s, and round trips to them took 3 to 5 s |
+| All 48 connectors upgraded at once | 1.0 | 6.7 | 7.3 | 7.9 | 12, 8, 39, 10, 31 | All alike: every circuit was built again |
+| Close every stream | 20 | 21 | 36 | 53 | 4, 4, 25, 9, 59 | More work: the ship's link |
+
+| At the peak of 140 s | Limit | Typical | Slowest 1% |
+|---|---|---|---|
+| A keystroke's added delay, ms | Plain TCP: 22, and 2,720 at p99 | 25 | 3,621 |
+| A 30 KB request on a new stream, ms | 330 | 410 | 105,000, which includes the two hosts' lateness |
+| Relay CPUs for 7.3 Gbit/s | 10.4 | 29.4 of 240 | |
+
+The clients' interruptions that no fault explains, over the whole run, by the longest delay that was measured at the link which they name:
+
+| Cause | Count | Of those, at the two hosts |
+|---|---|---|
+| A round trip of over 3 s over plain TCP | 156,846 | 125,225 |
+| One of 1 to 3 s. These reports are wrong | 41,068 | 11,824 |
+| A client's thread was over 1 s late | 16,808 | All |
+| A host with under an eighth of its CPUs idle | 5,972 | 4,593 |
+| A CPU that did not run for 1 s | 0 | |
+| None. 18,950 of these name no relay, so no round trip was looked up | 20,855 | 282 |
+
+One of them also had all 1,690 failed opens, and 1,119 of the 1,141 one-sided reports.
+
+**Wrong guess: the hypervisor stops hosts.** No CPU stalled for over 0.8 s. The interruptions are queues in the tunnels between a client host and a relay's, and Weir's own traffic fills them.
+
+**Failed: 30,000 circuits by draining five of a region's eleven relays.** The relay that was then killed had 14,000, since the planner spread the others' circuits over all regions.
+No relay had over 23,317. `beyond-target.toml` has a variant for that crash, which has not been run.
+
+### The second run (7cface3d) collapsed
+
+It had [deferred reports](report-deadline.md), [transferred circuits](circuit-transfer.md) and the first form of [confirmed competition](confirmed-competition.md). Steal was 1 to 29%, 10% at the median.
+Within 8 s of the load's start the relays' hosts were full, and they stayed so for the remaining 8 minutes. So it measures no fault's recovery, and has no table of phases.
+
+| Before any fault | First run | Second run |
+|---|---|---|
+| CPUs of a relay's host with only keystrokes, without its relay | 1.15, at 35,700 segments a second | 1.48, at 39,600 |
+| Goodput, Gbit/s | 7.3 | 2.8 to 6.7 |
+| Added keystroke p99 of Weir and of plain TCP, s | 3.6, 2.7 | 34, 12 to 29 |
+| Interruptions | 101,597 | 1,162,213 |
+| Circuits created each second; relays' CPUs | 2,400; 29 | 11,000; 60 |
+
+It had no wrong byte in 1.8 million streams. The generator gave up 41 streams that got no byte at the end, and 8,643 opens timed out. 148,757 breaks were logged late or never at one end.
+Of 4.5 million unexplained interruptions, 68% met a round trip of over 3 s, 25% one of 1 to 3 s, and 6% had no measured cause.
+
+**Wrong guess: the new rate control caused it.** On a third set of 108 hosts, one run each and in this order, seconds 15 to 25 of the load:
+
+| | ce7f238e | 7cface3d | 7cface3d at 14 Gbit/s | ce7f238e at 14 Gbit/s |
+|---|---|---|---|---|
+| A third of what the relays forwarded, Gbit/s | 8.0 | 7.9 | 9.7 | 9.2 |
+| Relays' CPUs | 29 | 30 | 56 | 57 |
+| Circuits created each second | 1,900 | 2,200 | 9,200 | 10,300 |
+| Relays' socket memory, MB | 160 | 180 | 1,000 | 1,400 |
+| Interruptions at connectors by second 29 | 0 | 0 | 139,224 | 206,136 |
+| Stolen CPUs of a relay's host, of 4 | 0.29 | 0.34 | 0.45 | 0.46 |
+
+At 14 Gbit/s, keystrokes and requests were also 1.75 times as many. Both builds are calm at the target and collapse alike above it, so the second run's hosts were probably
+below the target's needs. That is an inference, since the older build did not run on them.
+
+**What stands in the way is the [collapse](bugs/packet-collapse.md).** The targets for recovery at full size have not been measured on the final code.
