@@ -182,6 +182,7 @@ mod tests {
         queue.push_link(now, newcomer, Instant::ZERO);
         queue.push_link(now, turns[0].0, turns[0].1);
         assert_eq!(start_turns(&mut queue, now)[0], (newcomer, now + TURN_TIMEOUT));
+        assert_eq!(queue.active_cell_count, INITIAL_ACTIVE_LIMIT as u64 * TURN_CELLS);
 
         let counts = [4 * TARGET_READ_DELAY, Duration::ZERO].map(|delay| {
             let run_period = |_, _| {
