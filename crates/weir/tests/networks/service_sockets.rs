@@ -63,6 +63,12 @@ fn response_and_fin_wait_for_a_paused_reader_after_the_service_socket_has_failed
     deployment.connector.wait_for_events("stream_closed", 1);
 }
 
+/// Returns once the FIN is acknowledged. If that acknowledgement meets a closed socket that is still locked, Linux
+/// sends a reset after `tcp_fin_timeout` instead of forgetting the socket.
+fn close_without_reset(socket: TcpStream) {
+    set_socket_linger(&socket, Some(Duration::from_secs(10))).unwrap();
+}
+
 #[test]
 fn stream_completes_after_a_close_although_the_other_end_stays_open() {
     require_lab!();
@@ -70,13 +76,13 @@ fn stream_completes_after_a_close_although_the_other_end_stays_open() {
     let (listener, client) = (bind_shell_port(&deployment), deployment.start_client("laptop"));
     let nodes = [&client, &deployment.connector];
     nodes.iter().for_each(|node| node.host.set_sysctl("net.ipv4.tcp_fin_timeout", "1").unwrap());
-    drop(client.open_stream("shell", SHELL_PORT).unwrap());
+    close_without_reset(client.open_stream("shell", SHELL_PORT).unwrap());
     let (silent_service, _) = listener.accept().unwrap();
     let idle_application = client.open_stream("shell", SHELL_PORT).unwrap();
-    drop(listener.accept().unwrap());
+    close_without_reset(listener.accept().unwrap().0);
     let commands = ["", "late input"].map(|input| {
         let command = client.create_command(&["connect", "shell"]).stdin(Stdio::piped()).stdout(Stdio::null()).spawn();
-        drop(listener.accept().unwrap());
+        close_without_reset(listener.accept().unwrap().0);
         (command.unwrap(), input)
     });
     wait_until("keepalive draws a reset", || list_sockets(&deployment, "close-wait", "dport = :22").is_empty());
@@ -107,7 +113,7 @@ fn connect_fails_exactly_if_input_followed_the_close_of_the_service() {
         let socket = std::os::fd::OwnedFd::from(local_listener.accept().unwrap().0);
         let mut command = client.create_command(&["connect", "shell"]);
         let process = Process::spawn(command.stdin(socket.try_clone().unwrap()).stdout(socket));
-        drop(listener.accept().unwrap());
+        close_without_reset(listener.accept().unwrap().0);
         (process, peer, write_count)
     });
     deployment.connector.wait_for_events("stream_closed", 2);
