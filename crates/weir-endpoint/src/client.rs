@@ -272,6 +272,11 @@ impl Client {
         self.directory.borrow().clone().expect("a client starts with a directory")
     }
 
+    /// From now on, the entry relays announce each change of the services and of the user's groups.
+    pub fn subscribe_to_directory(&self) {
+        self.handle.send(|worker| worker.endpoint.node.subscribe_to_directory());
+    }
+
     /// Asks the entry relays for the newest directory, and returns it.
     pub async fn fetch_directory(&self) -> Result<Arc<Directory>, Reason> {
         let (sender, receiver) = oneshot::channel();

@@ -217,6 +217,7 @@ async fn run_session(
     let controllers = state_directory.load_identity().ok().flatten().map(|it| it.controllers).unwrap_or_default();
     let captures = watch::Sender::default();
     gateway.client().dialer().set_device_bypass(Some(session.bypass.clone()));
+    gateway.client().subscribe_to_directory();
     let result = tokio::select! {
         result = follow_network => result,
         never = session.select_captures(&captures, &controllers) => match never {},

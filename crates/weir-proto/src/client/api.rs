@@ -99,6 +99,11 @@ impl Client {
         self.network.start_lookup(now);
     }
 
+    /// From now on, a change of the public records or of the groups reaches this client while it is idle too.
+    pub fn subscribe_to_directory(&mut self) {
+        self.network.subscribe_to_directory();
+    }
+
     /// Returns `Ok` once the directory is at least as recent as `started_at`, and `None` while the lookup continues.
     pub fn check_lookup(&self, now: Instant, started_at: Instant) -> Option<Result<(), Reason>> {
         self.network.check_lookup(now, started_at)

@@ -315,5 +315,9 @@ impl Client {
             self.session_timers.schedule(key, &mut state.queued_deadline, poll_at);
         }
         self.network.entries.invalidate_link(link);
+        if self.network.lookups.is_subscribed {
+            self.network.entries.request_directory(link);
+            self.network.request_tick();
+        }
     }
 }

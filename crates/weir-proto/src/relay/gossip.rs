@@ -109,6 +109,9 @@ impl Relay {
             state.gossip.peer_version = Some(gossip.directory_version);
             state.gossip.update_window = gossip.update_window;
             self.refresh_directory(now);
+            if gossip.is_notification {
+                self.subscribe_to_directory(id);
+            }
             let sites = if gossip.is_subscribed { self.subscribe_client(id, &gossip.query_sites) } else { Vec::new() };
             let Some(LinkState { gossip: state, .. }) = self.link_states.get_mut(id) else { return };
             (state.query_sites, state.subscribed_sites) = (Some(gossip.query_sites), sites);
@@ -199,6 +202,7 @@ impl Relay {
             failure_count += usize::from(!self.answer_query(now, id));
         }
         self.notify_subscribers();
+        self.notify_directory_subscribers();
     }
 
     /// Returns false if the client's query must wait for a later tick.

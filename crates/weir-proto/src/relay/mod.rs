@@ -1,6 +1,7 @@
 //! A relay worker. It owns its links and circuits, so forwarding a cell takes no lock.
 
 mod circuits;
+mod directory_subscriptions;
 mod forward;
 mod gossip;
 mod health;
@@ -123,6 +124,7 @@ pub struct Relay {
     /// Client links whose answer waits for memory.
     unanswered_links: VecDeque<LinkId>,
     subscriptions: subscriptions::SiteSubscriptions,
+    directory_subscriptions: directory_subscriptions::DirectorySubscriptions,
     /// Boxed so that the table stays small after a peak.
     circuits: SlotMap<CircuitKey, Box<Circuit>>,
     circuit_counts: foldhash::HashMap<AccountId, usize>,
@@ -159,6 +161,7 @@ impl Relay {
             unreported_silent_links: Vec::new(),
             unanswered_links: VecDeque::new(),
             subscriptions: Default::default(),
+            directory_subscriptions: Default::default(),
             circuits: SlotMap::with_key(),
             circuit_counts: Default::default(),
             forwarder: Forwarder::default(),

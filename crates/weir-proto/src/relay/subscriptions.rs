@@ -71,7 +71,7 @@ impl Relay {
     }
 
     /// Returns false if it must wait for memory or for earlier gossip. It must not overtake the answer that it ends.
-    fn send_notification(&mut self, id: LinkId) -> bool {
+    pub(super) fn send_notification(&mut self, id: LinkId) -> bool {
         let (Some(link), Some(state)) = (self.links.get(id), self.link_states.get(id)) else { return true };
         let mut gossip = OutgoingGossip::new(&Gossip { is_notification: true, ..Gossip::default() }, None);
         let budget = self.shared.budget();

@@ -258,7 +258,8 @@ pub struct Gossip {
     pub update_window: u32,
     /// From a relay. From a connector: the relays that it has links to, unless they are as many as a path has.
     pub relay_shortage: Option<RelayShortage>,
-    /// To a client: a site to which it has subscribed has changed. This is no answer, and no other field is set.
+    /// To a client: something to which it has subscribed has changed. This is no answer, and no other field is set.
+    /// From a client: notify me when the public records or my groups have changed.
     pub is_notification: bool,
     /// From a connector: it has replaced the process that has its earlier links.
     pub has_taken_over: bool,

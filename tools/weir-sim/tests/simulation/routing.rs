@@ -730,6 +730,35 @@ fn an_idle_client_fetches_a_new_directory_within_15_minutes() -> TestResult {
 }
 
 #[test]
+fn only_subscribed_idle_clients_get_each_change_of_the_public_records_within_seconds() -> TestResult {
+    let mut topology = create_topology(3);
+    (0..150).for_each(|_| _ = topology.add_client(0, AccessLink::BROADBAND));
+    let clients = topology.select_hosts(Role::Client);
+    let (mut simulation, _) = start_simulation(topology, 1)?;
+    simulation.run_for(seconds(30))?;
+    let (subscribers, others) = clients.split_at(140);
+    subscribers.iter().try_for_each(|&host| simulation.edit_client(host, |it, _| it.subscribe_to_directory()))?;
+    let count_current = |simulation: &Simulation, hosts: &[HostId]| {
+        let version = simulation.enrollment().directory.version();
+        hosts.iter().filter(|&&host| simulation.get_client(host).unwrap().directory().version() == version).count()
+    };
+    for round in 0..4 {
+        simulation.run_for(seconds(7))?;
+        // The later changes fall into the relays' pass over their subscribers.
+        for index in 0..=round {
+            simulation.edit_directory(|contents| contents.sites.insert(get_site_name(1 + 4 * round + index), ()))?;
+            simulation.run_for(millis(130))?;
+        }
+        simulation.run_for(seconds(2))?;
+        assert_eq!([subscribers, others].map(|it| count_current(&simulation, it)), [subscribers.len(), 0], "{round}");
+    }
+    simulation.edit_directory(|_| ())?;
+    simulation.run_for(seconds(2))?;
+    assert_eq!(count_current(&simulation, subscribers), 0, "a version with the same public records was announced");
+    Ok(())
+}
+
+#[test]
 fn a_connector_replaces_its_status_from_before_its_clock_was_set_back() -> TestResult {
     let (mut simulation, client) = start_simulation(create_replicated_topology(6), 1)?;
     let connector = simulation.topology().select_hosts(Role::Connector)[0];

@@ -32,6 +32,8 @@ pub(in crate::client) struct Lookups {
     requested_at: Option<Instant>,
     /// The two relays that have answered the newest queries, and when those were sent. The newest is first.
     answers: Vec<(Instant, Name)>,
+    /// Each query asks its relay for a notification of the next change to the public records or the groups.
+    pub is_subscribed: bool,
     /// While it runs, a client without sessions keeps a second entry relay.
     pub second_link_demand: Timer,
     /// The links whose last answer has left out an update, with their relay's version.
@@ -61,6 +63,13 @@ impl Network {
     pub fn start_lookup(&mut self, now: Instant) {
         self.lookups.requested_at = self.lookups.requested_at.max(Some(now));
         self.record_user_demand(now);
+        self.request_tick();
+    }
+
+    pub fn subscribe_to_directory(&mut self) {
+        self.lookups.is_subscribed = true;
+        // A query that awaits its answer has not subscribed, so another follows it.
+        self.entries.list.iter_mut().for_each(|entry| _ = entry.next_query.get_or_insert_default());
         self.request_tick();
     }
 

@@ -85,10 +85,9 @@ impl Network {
                 let directory_version = if self.needs_whole_directory { 0 } else { self.directory.version() };
                 let update_window = if update_link == Some(entry.link) { MIN_UPDATE_WINDOW } else { 0 };
                 let is_subscribed = query_sites.iter().any(&is_interrupted);
-                self.links.send_gossip(
-                    entry.link,
-                    &Gossip { directory_version, query_sites, update_window, is_subscribed, ..Gossip::default() },
-                );
+                let is_notification = self.lookups.is_subscribed;
+                let query = Gossip { directory_version, query_sites, update_window, ..Gossip::default() };
+                self.links.send_gossip(entry.link, &Gossip { is_subscribed, is_notification, ..query });
             }
         }
     }

@@ -155,3 +155,22 @@ fn wildcard_over_a_search_domain_takes_only_the_names_that_its_site_resolves() {
         assert_eq!(resolve_name(&client, name), Some(HOTEL_ADDRESS.into()), "{name}");
     }
 }
+
+/// Nothing here makes the client ask for the directory: the hotel answers the name, and no packet reaches the device.
+#[test]
+fn idle_client_captures_each_new_name_and_subnet_and_a_granted_one() {
+    require_lab!();
+    let (deployment, client) = start_site();
+    start_hotel_dns(&client);
+    let _helper = start_helper(&client);
+    for index in 1..=3 {
+        let hosts = format!("['db.new-{index}.example', '10.3{index}.0.0/16']");
+        add_services(&deployment, &format!("[[service]]\nname = 'db{index}'\nsite = 'site'\nport = 1\nhosts = {hosts}\n"));
+        wait_until("the new subnet is captured", || is_captured(&client, &format!("10.3{index}.0.1")));
+        assert!(is_synthetic(resolve_name(&client, &format!("db.new-{index}.example"))));
+    }
+    for (groups, is_granted) in [("--none", false), ("field", true)] {
+        deployment.run_admin(&["set-groups", "laptop", groups]);
+        wait_until("the subnet follows the groups", || is_captured(&client, "10.31.0.1") == is_granted);
+    }
+}
