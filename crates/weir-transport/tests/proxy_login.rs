@@ -203,6 +203,67 @@ async fn domain_account_uses_basic_after_status_407_without_a_scheme_but_not_aft
     }
 }
 
+/// Returns the file that release 0.3.0 writes once `proxy` has accepted `credentials`.
+fn encode_released_record(proxy: &str, credentials: &str) -> Vec<u8> {
+    use aws_lc_rs::pbkdf2;
+    use base64::prelude::{BASE64_STANDARD, Engine};
+    let (mut key, secret, count) = ([0u8; 4], BASE64_STANDARD.encode(credentials), 10_000.try_into().unwrap());
+    pbkdf2::derive(pbkdf2::PBKDF2_HMAC_SHA256, count, proxy.as_bytes(), secret.as_bytes(), &mut key);
+    weir_directory::encode(&vec![(key, (Some(Duration::from_secs(1)), Duration::ZERO, 0u32, None::<Duration>))])
+}
+
+#[tokio::test]
+async fn status_403_leads_to_basic_only_for_a_password_that_the_release_has_sent_to_that_proxy() {
+    let (mock, login_count) = start_proxy_without_challenge("HTTP/1.1 403 Denied\r\n\r\n", 0).await;
+    let proxy = mock.address.to_string();
+    for (recorded_proxy, recorded_credentials, is_sent) in [
+        ("other.test:3128", "ada@corp.example:secret", false),
+        (&proxy, "ada@corp.example:older", false),
+        (&proxy, "ada@corp.example:secret", true),
+    ] {
+        let state_directory = tempfile::tempdir().unwrap();
+        let record = encode_released_record(recorded_proxy, recorded_credentials);
+        std::fs::write(state_directory.path().join(PROXY_LOGIN_FILE), record).unwrap();
+        // The second dialer stands for the next process.
+        for _ in 0..2 {
+            let dialer = build_dialer(ModeSetting::Proxy, Some(format!("ada%40corp.example:secret@{proxy}")));
+            dialer.set_state_directory(&StateDirectory::new(state_directory.path()));
+            let is_connected = dial_node(&dialer, &[PROXY_TARGET]).await.is_ok();
+            assert_eq!([is_connected, login_count.load(Relaxed) > 0], [is_sent; 2], "{recorded_credentials}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn login_of_this_release_does_not_count_as_one_by_basic() {
+    let is_forbidden = Arc::<std::sync::atomic::AtomicBool>::default();
+    let (node, shared_flag, basic_count) =
+        (start_node().await.address, is_forbidden.clone(), Arc::<AtomicUsize>::default());
+    let shared_count = basic_count.clone();
+    let mock = start_mock(move |mut stream| {
+        let (is_forbidden, basic_count) = (shared_flag.load(Relaxed), shared_count.clone());
+        async move {
+            let has_password = read_head(&mut stream).await?.contains("Proxy-Authorization");
+            basic_count.fetch_add((is_forbidden && has_password).into(), Relaxed);
+            if is_forbidden || !has_password {
+                return stream
+                    .write_all(if is_forbidden { "HTTP/1.1 403 Denied\r\n\r\n" } else { CHALLENGE }.as_bytes())
+                    .await;
+            }
+            stream.write_all(b"HTTP/1.1 200 OK\r\n\r\n").await?;
+            forward_stream(stream, node).await
+        }
+    });
+    let (mock, state_directory) = (mock.await, tempfile::tempdir().unwrap());
+    for is_connected in [true, false] {
+        let dialer = build_dialer(ModeSetting::Proxy, Some(format!("ada%40corp.example:secret@{}", mock.address)));
+        dialer.set_state_directory(&StateDirectory::new(state_directory.path()));
+        assert_eq!(dial_node(&dialer, &[PROXY_TARGET]).await.is_ok(), is_connected);
+        is_forbidden.store(true, Relaxed);
+    }
+    assert_eq!(basic_count.load(Relaxed), 0);
+}
+
 #[tokio::test]
 async fn rejected_password_is_retried_however_the_proxy_refuses_a_request_without_it() {
     let check_retry = async |refusal: &'static str| {

@@ -34,6 +34,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_LOCK_ATTEMPT_COUNT: usize = 50;
 const MAX_RECORD_COUNT: usize = 16;
 const KEY_ITERATION_COUNT: NonZeroU32 = NonZeroU32::new(10_000).unwrap();
+/// Release 0.3.0 sent the password of `USER@DOMAIN` by Basic before any challenge. This keeps its records apart.
+const PRINCIPAL_SALT_SUFFIX: &str = " challenged";
 
 /// Identifies a proxy and credentials in the file.
 type LoginKey = [u8; 4];
@@ -145,11 +147,28 @@ impl Login {
 
     pub fn set_state_directory(&self, state_directory: &Path) {
         self.file.get_or_init(|| {
-            let (mut key, salt, secret) =
-                (LoginKey::default(), self.proxy.as_bytes(), BASE64_STANDARD.encode(&self.credentials));
-            pbkdf2::derive(pbkdf2::PBKDF2_HMAC_SHA256, KEY_ITERATION_COUNT, salt, secret.as_bytes(), &mut key);
-            (state_directory.join(PROXY_LOGIN_FILE), key)
+            let salt_suffix = if self.has_principal_name() { PRINCIPAL_SALT_SUFFIX } else { "" };
+            (state_directory.join(PROXY_LOGIN_FILE), self.derive_key(salt_suffix))
         });
+    }
+
+    fn derive_key(&self, salt_suffix: &str) -> LoginKey {
+        let (mut key, salt, secret) =
+            (LoginKey::default(), self.proxy.clone() + salt_suffix, BASE64_STANDARD.encode(&self.credentials));
+        pbkdf2::derive(pbkdf2::PBKDF2_HMAC_SHA256, KEY_ITERATION_COUNT, salt.as_bytes(), secret.as_bytes(), &mut key);
+        key
+    }
+
+    /// Whether the account has the form `USER@DOMAIN`.
+    fn has_principal_name(&self) -> bool {
+        let account = self.credentials.split(|&byte| byte == b':').next().unwrap_or_default();
+        account.contains(&b'@') && !account.contains(&b'\\')
+    }
+
+    /// Whether release 0.3.0 has logged in to this proxy with these credentials, and so has sent them by Basic.
+    pub async fn was_sent_by_basic(&self) -> bool {
+        let Some((path, _)) = self.file.get().filter(|_| self.has_principal_name()) else { return false };
+        LoginFile::open(path, self.derive_key("")).await.is_ok_and(|file| file.get_record().accepted_at.is_some())
     }
 
     /// Waits for the answer to another request. Returns `None` if the password must not be sent now.

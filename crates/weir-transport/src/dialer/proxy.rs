@@ -101,6 +101,20 @@ impl Proxy {
                 stream = reconnect().await?;
                 continue;
             }
+            // A proxy with NTLM that forbids the target refuses alike, so Basic follows only if it exposes nothing new.
+            if let (DialError::ProxyRefused { status: 300..500, .. }, Some(login), None) = (&error, &self.login, scheme)
+                && schemes.is_empty()
+                && login.was_sent_by_basic().await
+            {
+                {
+                    let mut schemes = self.schemes.lock().expect("no code panics while it holds the schemes");
+                    if schemes.is_empty() {
+                        schemes.push(BASIC.into());
+                    }
+                }
+                stream = reconnect().await?;
+                continue;
+            }
             let DialError::ProxyAuthentication { schemes: offered, .. } = &error else { return Err(error) };
             // A proxy that demands a login and names no scheme has none but Basic, which needs no challenge.
             let offered =
