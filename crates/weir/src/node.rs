@@ -26,7 +26,7 @@ pub async fn run_client(config: Config) -> Result<()> {
     let process = Process::start("client", &config).await?;
     let state_directory = config.get_state_directory()?;
     let settings = config.load_client_settings();
-    let listeners = bind_listeners(settings.local.clone(), &config.client.local, &state_directory).await?;
+    let listeners = bind_listeners(settings.local.clone(), &config, &state_directory).await?;
     let client = Client::start(ClientOptions {
         state_directory: state_directory.clone(),
         dialer: config.create_dialer()?,
@@ -49,13 +49,14 @@ pub async fn run_client(config: Config) -> Result<()> {
     process.run(collect_metrics, update_interfaces, client.drain_streams(), client.shutdown()).await
 }
 
-/// Binds `merged`. Each address of the network's defaults that fails gives way to that of `own`, because a client that
-/// did not start could never receive a corrected default.
+/// Binds `merged`. Each address of the network's defaults that fails gives way to the built-in one, and that to no proxy,
+/// because a client that did not start could never receive a corrected default.
 async fn bind_listeners(
     mut merged: LocalConfig,
-    own: &LocalConfig,
+    config: &Config,
     state_directory: &StateDirectory,
 ) -> Result<Listeners> {
+    let (own, default_keys) = (&config.client.local, config.list_default_keys());
     loop {
         let error = match Listeners::bind(&merged, state_directory).await {
             Ok(listeners) => return Ok(listeners),
@@ -66,12 +67,16 @@ async fn bind_listeners(
             BindError::SharedPort { key, other_key, .. } => vec![key, other_key],
             BindError::AlreadyRunning { .. } | BindError::ControlFile { .. } => Vec::new(),
         };
-        let revert_default = |key: &String| match key.as_str() {
-            "socks" => std::mem::replace(&mut merged.socks, own.socks) != own.socks,
-            "http" => std::mem::replace(&mut merged.http, own.http) != own.http,
-            _ => false,
+        let revert_default = |key: &String| {
+            let (address, built_in) = match key.as_str() {
+                "socks" => (&mut merged.socks, own.socks),
+                "http" => (&mut merged.http, own.http),
+                _ => return false,
+            };
+            *address = built_in.filter(|_| *address != built_in);
+            true
         };
-        if !keys.into_iter().any(revert_default) {
+        if !keys.into_iter().filter(|key| default_keys.contains(key)).any(revert_default) {
             return Err(error.into());
         }
         tracing::warn!(event = "default_not_applied", error = format!("{:#}", anyhow::Error::from(error)));

@@ -13,11 +13,18 @@ const FORWARDS_KEY: &str = "forwards";
 impl Config {
     /// Returns `[client]` with the defaults of the saved directory. Starting the client reports an unreadable one.
     pub fn load_client_settings(&self) -> ClientSettings {
-        let load_directory = || {
-            let state_directory = self.get_state_directory().ok()?;
-            state_directory.load_directory(&state_directory.load_identity().ok()??).ok()?
-        };
-        load_directory().map_or_else(|| self.client.clone(), |directory| self.merge_client_settings(&directory))
+        self.load_saved_directory().map_or_else(|| self.client.clone(), |it| self.merge_client_settings(&it))
+    }
+
+    /// Returns the keys of `[client]` that the saved directory sets and the file does not.
+    pub fn list_default_keys(&self) -> Vec<String> {
+        let defaults: Table = self.load_saved_directory().map(|it| read_defaults(it.contents())).unwrap_or_default();
+        defaults.into_iter().map(|(key, _)| key).filter(|key| !self.client_table.contains_key(key)).collect()
+    }
+
+    fn load_saved_directory(&self) -> Option<Directory> {
+        let state_directory = self.get_state_directory().ok()?;
+        state_directory.load_directory(&state_directory.load_identity().ok()??).ok()?
     }
 
     /// `forwards` has only the file's, because a busy port among the network's must not stop the client.

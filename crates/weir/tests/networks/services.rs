@@ -83,6 +83,24 @@ fn open_socks(client: &HostedNode, host: &str, port: u16) -> Result<TcpStream, u
 }
 
 #[test]
+fn client_runs_without_a_proxy_whose_default_and_built_in_ports_are_busy() {
+    require_lab!();
+    let deployment = Deployment::start(DeploymentOptions { relay_count: 3, ..Default::default() });
+    // The default for SOCKS5 is also its built-in address.
+    add_services(&deployment, "[client]\nsocks = '127.0.0.1:1080'\nhttp = '127.0.0.1:3128'\n");
+    let mut client = deployment.create_client("laptop", weir_lab::AddressFamilies::Ipv4);
+    deployment.enroll_node(&client);
+    let _listeners =
+        client.host.run(|| [1080, 3128, 8118].map(|it| std::net::TcpListener::bind(("127.0.0.1", it)).unwrap()));
+    client.start();
+    let listeners = wait_for_value("the client answers", || {
+        Some(client.read_json(&["status"])["listeners"].take()).filter(|it| it["control"].is_string())
+    });
+    assert!(listeners["socks"].is_null() && listeners["http"].is_null(), "{listeners}");
+    assert_eq!(client.read_events("default_not_applied").len(), 3);
+}
+
+#[test]
 fn every_interface_reaches_the_requested_host_and_port() {
     require_lab!();
     let deployment = start_site("['10.20.0.0/16', 'fd20::/64']");
