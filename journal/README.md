@@ -73,6 +73,7 @@ Each entry is one design decision: the problem, every option with its numbers, a
 - [Bounded rounds, and threads that workers share](bounded-rounds.md)
 - [The TUN device](tun-device.md)
 - [The device's routes](tun-routes.md)
+- [Avoiding the device for one socket](tun-bypass.md)
 - [Who answers a name without systemd-resolved](tun-dns.md)
 - [Local interfaces](local-interfaces.md)
 - [Naming the part of a path that limits a transfer](path-diagnosis.md)

@@ -10,10 +10,13 @@ pub fn run_input(input: &[u8]) {
     };
     for (is_udp, max_size) in [(true, 4096), (false, u16::MAX.into())] {
         let Some(query) = Query::parse(request, is_udp) else { return };
-        let address = query.get_reverse_address().unwrap_or([198, 19, 0, 8].into());
-        for reply in
-            [query.reply_with_address(address), query.reply_with_name(&query.name), query.reply_with_records(response)]
-        {
+        let address = match query.get_reverse_address() {
+            Some(std::net::IpAddr::V4(address)) => address,
+            _ => [198, 19, 0, 8].into(),
+        };
+        let replies =
+            [query.reply_with_address(address), query.reply_with_name(&query.name), query.reply_with_records(response)];
+        for reply in replies.into_iter().chain(query.reply_with_targets(response, |_| true)) {
             assert!(reply.starts_with(&request[..2]) && reply.len() <= max_size);
             assert!(Query::parse(&reply, is_udp).is_none());
         }

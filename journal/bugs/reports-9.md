@@ -10,6 +10,8 @@ Found by a model tester.
 
 **Fix.** While it waits, `weir login` holds a lock on the file `login-host`, which has the host that the controller has named. The client then leaves that name to the computer's own servers, if they know it. A permanent exemption was rejected, because the host's other ports may be services.
 
-**Cost.** A second host to which the provider redirects stays captured, and so does an address within a service's subnet.
+A connection to the provider's address and port within a service's subnet is [joined to a direct one](../tun-bypass.md) if its stream is refused. Withdrawing the route was rejected: it opens that host's other ports, and breaks a login that works through Weir.
 
-**Test.** `provider_below_a_wildcard_is_captured_except_during_a_login` in `networks::tun::bypass`. `known_issues::provider_within_a_subnet_is_not_captured_during_a_login` is expected to fail.
+**Cost.** A second host to which the provider redirects stays captured. Only the browser learns of it, and exempting every refused host during a login would send services' traffic to the access network.
+
+**Test.** `provider_below_a_wildcard_is_captured_except_during_a_login` and `provider_within_a_subnet_is_reached_directly_only_at_its_port_and_during_a_login` in `networks::tun::bypass`. `known_issues::second_host_of_a_provider_is_not_captured_during_a_login` is expected to fail.

@@ -16,12 +16,14 @@ mod socket;
 #[cfg(target_os = "linux")]
 pub mod socket_table;
 mod tls;
+#[cfg(target_os = "linux")]
+pub mod tun_bypass;
 mod websocket;
 
 pub use dialer::{
     Address, Answer, ConfigError, DeviceBypass, DialError, Dialer, DialerConfig, FIRST_LOGIN_RETRY_DELAY, Interception,
     LOGIN_RETRY_INTERVAL, Mode, ModeSetting, PROXY_LOGIN_FILE, PROXY_VARIABLES, PathCheck, ProxyException, Resolver,
-    Route,
+    Route, is_requesting_ticket,
     pac::{enable_pac_processes, serve_pac_process},
 };
 #[doc(hidden)]

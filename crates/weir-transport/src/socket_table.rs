@@ -138,18 +138,18 @@ impl SocketTable {
     }
 }
 
-fn read_field<const SIZE: usize>(bytes: &[u8], offset: usize) -> Option<[u8; SIZE]> {
+pub(crate) fn read_field<const SIZE: usize>(bytes: &[u8], offset: usize) -> Option<[u8; SIZE]> {
     bytes.get(offset..)?.first_chunk().copied()
 }
 
 /// Returns the type and the body of the first message.
-fn take_message<'a>(messages: &mut &'a [u8]) -> Option<(u16, &'a [u8])> {
+pub(crate) fn take_message<'a>(messages: &mut &'a [u8]) -> Option<(u16, &'a [u8])> {
     let size = u32::from_ne_bytes(read_field(messages, 0)?) as usize;
     let message = messages.split_off(..size.next_multiple_of(4))?;
     Some((u16::from_ne_bytes(read_field(message, 4)?), message.get(HEADER_SIZE..size)?))
 }
 
-fn find_attribute(mut attributes: &[u8], attribute_type: u16) -> Option<&[u8]> {
+pub(crate) fn find_attribute(mut attributes: &[u8], attribute_type: u16) -> Option<&[u8]> {
     loop {
         let size = usize::from(u16::from_ne_bytes(read_field(attributes, 0)?));
         let attribute = attributes.split_off(..size.next_multiple_of(4))?;
@@ -189,7 +189,7 @@ fn decode_entry(body: &[u8]) -> Option<SocketEntry> {
     })
 }
 
-fn list_interface_indexes() -> io::Result<Vec<u32>> {
+pub(crate) fn list_interface_indexes() -> io::Result<Vec<u32>> {
     // SAFETY: a list that is not null ends with an entry whose index is 0, and is freed after its last use.
     unsafe {
         let list = libc::if_nameindex();

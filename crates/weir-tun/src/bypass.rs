@@ -5,7 +5,7 @@ use std::{
     io,
     net::{IpAddr, SocketAddr, ToSocketAddrs, UdpSocket},
     sync::{Arc, mpsc},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use futures_util::{
@@ -14,20 +14,25 @@ use futures_util::{
 };
 use parking_lot::Mutex;
 use tokio::{
-    net::{TcpStream, lookup_host},
+    net::{TcpSocket, TcpStream, lookup_host},
     runtime::Handle,
     sync::watch,
     task::spawn_blocking,
     time::{sleep, timeout},
 };
-use weir_transport::DeviceBypass;
+use weir_transport::{
+    DeviceBypass,
+    tun_bypass::{bind_outside_device, find_capturing_device},
+};
 
-use crate::{address_book::AddressBook, dns::router::Router};
+use crate::{address_book::AddressBook, connections::map_own_sockets, dns::router::Router};
 
 /// A dial waits this long for the helper to withdraw a route.
 const EXCLUSION_TIMEOUT: Duration = Duration::from_secs(1);
 const EXCLUSION_POLL_INTERVAL: Duration = Duration::from_millis(5);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+/// From a dial's lookup until its socket has a peer.
+const DIAL_GRACE_PERIOD: Duration = Duration::from_secs(3);
 /// A PAC file can name any number of hosts.
 const MAX_HOST_COUNT: usize = 4096;
 
@@ -38,13 +43,35 @@ pub struct Bypass {
     pub infrastructure_hosts: Mutex<Arc<BTreeSet<String>>>,
     /// The latest addresses, on this network, of each host that the client dials.
     pub exclusions: watch::Sender<BTreeMap<String, BTreeSet<IpAddr>>>,
+    /// The addresses that a later answer has replaced in `exclusions`, with that time. A dial may be about to use one.
+    replaced_addresses: Mutex<BTreeMap<IpAddr, Instant>>,
     runtime: Handle,
 }
 
 impl Bypass {
     pub fn new(router: Arc<Router>, address_book: Arc<AddressBook>) -> Self {
-        let (infrastructure_hosts, exclusions) = Default::default();
-        Self { router, address_book, infrastructure_hosts, exclusions, runtime: Handle::current() }
+        let (infrastructure_hosts, exclusions, replaced_addresses) = Default::default();
+        Self { router, address_book, infrastructure_hosts, exclusions, replaced_addresses, runtime: Handle::current() }
+    }
+
+    /// Returns those of `addresses`, which have left `exclusions`, that a dial or an open connection still needs. The
+    /// device would reset that connection.
+    pub fn select_used_addresses(&self, mut addresses: BTreeSet<IpAddr>) -> BTreeSet<IpAddr> {
+        let mut replaced_addresses = self.replaced_addresses.lock();
+        replaced_addresses.retain(|_, time| time.elapsed() < DIAL_GRACE_PERIOD);
+        let mut used = BTreeSet::from_iter(addresses.extract_if(.., |it| replaced_addresses.contains_key(it)));
+        drop(replaced_addresses);
+        if !addresses.is_empty() {
+            used.extend(map_own_sockets(|socket| {
+                let peer = socket.peer_addr().ok()?.as_socket()?.ip().to_canonical();
+                let local = socket.local_addr().ok()?.as_socket()?.ip().to_canonical();
+                // A socket from the previous network has lost its address, and only a local one can be bound.
+                let is_direct =
+                    || self.address_book.pool.find_side(local).is_none() && UdpSocket::bind((local, 0)).is_ok();
+                (addresses.contains(&peer) && is_direct()).then_some(peer)
+            }));
+        }
+        used
     }
 
     /// Excludes the addresses of `hosts`, and with `has_moved` those of no other host. Returns whether every lookup has
@@ -68,30 +95,41 @@ impl Bypass {
         is_complete
     }
 
-    /// Connects to `host` as if there were no device.
-    pub async fn connect_directly(self: &Arc<Self>, host: &str, port: u16) -> io::Result<TcpStream> {
+    /// Returns the addresses that `host` has without the device.
+    pub async fn resolve_host(self: &Arc<Self>, host: &str) -> io::Result<Vec<IpAddr>> {
         let (bypass, name) = (self.clone(), host.to_owned());
-        let addresses = match host.parse() {
-            Ok(address) => vec![address],
-            Err(_) => spawn_blocking(move || bypass.look_up_name(&name)).await??,
+        match host.parse() {
+            Ok(address) => Ok(vec![address]),
+            Err(_) => spawn_blocking(move || bypass.look_up_name(&name)).await?,
+        }
+    }
+
+    /// Connects to `host` as if there were no device. Its addresses stay captured for every other socket.
+    pub async fn connect_directly(self: &Arc<Self>, host: &str, port: u16) -> io::Result<TcpStream> {
+        let connect = async |address: IpAddr| {
+            let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+            bind_outside_device((&socket).into(), address)?;
+            timeout(CONNECT_TIMEOUT, socket.connect(SocketAddr::new(address, port))).await?
         };
-        self.exclude_addresses(host.into(), addresses.clone()).await;
-        let addresses = addresses.into_iter().filter(|&it| !self.is_captured(it)).map(|it| SocketAddr::new(it, port));
-        timeout(CONNECT_TIMEOUT, TcpStream::connect(&*Vec::from_iter(addresses))).await?
+        let mut result = Err(io::ErrorKind::NotFound.into());
+        for address in self.resolve_host(host).await? {
+            result = connect(address).await;
+            if result.is_ok() {
+                break;
+            }
+        }
+        result
     }
 
     fn is_synthetic(&self, address: IpAddr) -> bool {
         matches!(address, IpAddr::V4(address) if self.address_book.get_name(address).is_some())
     }
 
-    /// A UDP socket's `connect` sends nothing, and selects the source address.
-    fn is_captured(&self, address: IpAddr) -> bool {
-        let socket = UdpSocket::bind(if address.is_ipv4() { "0.0.0.0:0" } else { "[::]:0" });
-        let source = socket.and_then(|socket| socket.connect((address, 1)).and_then(|()| socket.local_addr()));
-        source.is_ok_and(|source| self.address_book.pool.find_side(source.ip()).is_some())
+    pub fn is_captured(&self, address: IpAddr) -> bool {
+        matches!(find_capturing_device(address), Ok(Some(_)))
     }
 
-    fn is_name_captured(&self, name: &str) -> bool {
+    pub fn is_name_captured(&self, name: &str) -> bool {
         self.router.names.read().is_listed(name) && !self.infrastructure_hosts.lock().contains(name)
     }
 }
@@ -124,8 +162,14 @@ impl DeviceBypass for Bypass {
     fn exclude_addresses(&self, host: String, addresses: Vec<IpAddr>) -> BoxFuture<'_, ()> {
         let addresses = BTreeSet::from_iter(addresses.into_iter().filter(|&it| !self.is_synthetic(it)));
         self.exclusions.send_if_modified(|exclusions| {
-            (exclusions.len() < MAX_HOST_COUNT || exclusions.contains_key(&host))
-                && exclusions.insert(host, addresses.clone()).as_ref() != Some(&addresses)
+            if exclusions.len() >= MAX_HOST_COUNT && !exclusions.contains_key(&host) {
+                return false;
+            }
+            let previous = exclusions.insert(host, addresses.clone()).unwrap_or_default();
+            let mut replaced_addresses = self.replaced_addresses.lock();
+            replaced_addresses.retain(|_, time| time.elapsed() < DIAL_GRACE_PERIOD);
+            replaced_addresses.extend(previous.difference(&addresses).map(|&it| (it, Instant::now())));
+            previous != addresses
         });
         let wait_for_routes = async move {
             while addresses.iter().any(|&address| self.is_captured(address)) {

@@ -1,7 +1,8 @@
 //! Which names and subnets of a directory the device captures.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, net::IpAddr};
 
+use ipnet::IpNet;
 use weir_directory::{DOMAIN_SUFFIX, Directory, GroupId, HostPattern, normalize_host};
 use weir_endpoint::Client;
 
@@ -40,6 +41,48 @@ pub fn select_patterns(capture: &mut Capture, directory: &Directory, groups: &[G
             HostPattern::Subnet(_) => {}
         }
     }
+    patterns.extend(capture.subnets.iter().flat_map(|&subnet| list_reverse_patterns(subnet)));
     capture.names = CapturedNames::new(patterns);
     capture.domains = capture.names.select_domains();
+}
+
+/// Returns wildcards that cover the reverse names of `subnet`. They are coarse, so that many subnets need few domains.
+fn list_reverse_patterns(subnet: IpNet) -> impl Iterator<Item = String> {
+    let prefix_length = match subnet {
+        IpNet::V4(_) => (subnet.prefix_len() / 8 * 8).clamp(8, 16),
+        IpNet::V6(_) => (subnet.prefix_len() / 4 * 4).clamp(8, 48),
+    };
+    let zones = IpNet::new_assert(subnet.addr(), prefix_length.min(subnet.prefix_len())).trunc().subnets(prefix_length);
+    zones.into_iter().flatten().map(move |zone| {
+        let (labels, suffix) = match zone.addr() {
+            IpAddr::V4(it) => {
+                (Vec::from_iter(it.octets()[..usize::from(prefix_length / 8)].iter().map(u8::to_string)), "in-addr")
+            }
+            IpAddr::V6(it) => (
+                Vec::from_iter(
+                    format!("{:032x}", it.to_bits()).chars().take((prefix_length / 4).into()).map(String::from),
+                ),
+                "ip6",
+            ),
+        };
+        format!("*.{}.{suffix}.arpa", Vec::from_iter(labels.into_iter().rev()).join("."))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reverse_patterns_cover_each_subnet() {
+        for (subnet, expected) in [
+            ("10.20.5.9/32", &["*.20.10.in-addr.arpa"][..]),
+            ("172.16.0.0/12", &["*.172.in-addr.arpa"]),
+            ("10.0.0.0/7", &["*.10.in-addr.arpa", "*.11.in-addr.arpa"]),
+            ("fd20:1:2:3::/64", &["*.2.0.0.0.1.0.0.0.0.2.d.f.ip6.arpa"]),
+            ("fc00::/7", &["*.c.f.ip6.arpa", "*.d.f.ip6.arpa"]),
+        ] {
+            assert_eq!(Vec::from_iter(list_reverse_patterns(subnet.parse().unwrap())), expected);
+        }
+    }
 }

@@ -9,10 +9,16 @@ use std::{
 };
 
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
-use tokio::{io::copy_bidirectional, net::TcpStream, task::spawn_blocking, time::timeout};
-use weir_transport::{local_socket, platform};
+use tokio::{
+    io::copy_bidirectional,
+    net::TcpStream,
+    task::spawn_blocking,
+    time::{sleep, timeout},
+};
+use weir_endpoint::AttachError;
+use weir_transport::{local_socket, platform, socket_table::SocketTable};
 
-use crate::{session::DeviceContext, splicer::Attempt};
+use crate::{LoginHost, session::DeviceContext, splicer::Attempt};
 
 /// The splicer answers a mirror's SYN at once, unless a firewall or a full queue drops it.
 const MIRROR_TIMEOUT: Duration = Duration::from_secs(10);
@@ -23,6 +29,8 @@ const PROBE_INTERVAL: Duration = Duration::from_secs(20);
 const KERBEROS_PORT: u16 = 88;
 /// Limits one exchange with a KDC.
 const KDC_TIMEOUT: Duration = Duration::from_secs(30);
+/// A direct connection to the identity provider ends this long after `weir login` at most.
+const LOGIN_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 pub async fn serve_attempt(session: Arc<DeviceContext>, attempt: Attempt) {
     match open_stream(&session, attempt).await {
@@ -42,17 +50,65 @@ async fn open_stream(session: &DeviceContext, attempt: Attempt) -> io::Result<()
     }
     let destination =
         session.find_destination(attempt.key.remote).ok_or(io::Error::other("no name has the address"))?;
-    if attempt.key.remote.port() == KERBEROS_PORT && has_own_socket(attempt.key.local, |_| true) {
-        let mut server = session.bypass.connect_directly(destination.host(), KERBEROS_PORT).await?;
-        let mut socket = open_mirror(session, attempt).await?;
-        session.splicer.lock().accept_attempt(attempt);
-        return timeout(KDC_TIMEOUT, copy_bidirectional(&mut socket, &mut server)).await?.map(drop);
+    if attempt.key.remote.port() == KERBEROS_PORT && is_own_attempt(attempt) {
+        return timeout(KDC_TIMEOUT, join_direct_connection(session, attempt, destination.host(), None)).await?;
     }
-    let service = session.gateway.client().resolve_stream_service(&destination).await.map_err(io::Error::other)?;
-    let socket = open_mirror(session, attempt).await?;
-    let uncaptured_hosts = session.bypass.infrastructure_hosts.lock().clone();
-    let result = session.gateway.attach_socket(service, destination, socket, attempt.key.local, uncaptured_hosts).await;
-    result.map(drop).map_err(|error| io::Error::other(error.reason))
+    let (error, mirror) = match session.gateway.client().resolve_stream_service(&destination).await {
+        Ok(service) => {
+            let (socket, local) = (open_mirror(session, attempt).await?, attempt.key.local);
+            let uncaptured_hosts = session.bypass.infrastructure_hosts.lock().clone();
+            match session.gateway.attach_socket(service, destination, socket, local, uncaptured_hosts).await {
+                Ok(_) => return Ok(()),
+                Err(AttachError { reason, socket: socket @ Some(_), report: None }) => {
+                    (io::Error::other(reason), socket)
+                }
+                Err(error) => return Err(io::Error::other(error.reason)),
+            }
+        }
+        Err(error) => (io::Error::other(error), None),
+    };
+    // The credential may have expired, so no stream need lead to an identity provider within a service's subnet.
+    let (state_path, remote) = (session.state_directory.path(), attempt.key.remote);
+    let provider = LoginHost::read(state_path).filter(|&(_, port)| port == remote.port());
+    let Some((host, _)) = &provider else { return Err(error) };
+    if !session.bypass.resolve_host(host).await?.contains(&remote.ip()) {
+        return Err(error);
+    }
+    let (address, wait_for_login) = (remote.ip().to_string(), async {
+        while LoginHost::read(state_path) == provider {
+            sleep(LOGIN_POLL_INTERVAL).await;
+        }
+    });
+    tokio::select! {
+        result = join_direct_connection(session, attempt, &address, mirror) => result,
+        () = wait_for_login => Err(error),
+    }
+}
+
+/// Connects the application to `host` outside the device, and returns when both have closed.
+async fn join_direct_connection(
+    session: &DeviceContext,
+    attempt: Attempt,
+    host: &str,
+    mirror: Option<TcpStream>,
+) -> io::Result<()> {
+    let mut server = session.bypass.connect_directly(host, attempt.key.remote.port()).await?;
+    let mut socket = match mirror {
+        Some(socket) => socket,
+        None => open_mirror(session, attempt).await?,
+    };
+    session.splicer.lock().accept_attempt(attempt);
+    copy_bidirectional(&mut socket, &mut server).await?;
+    // A reset would discard the end of the server's data.
+    SockRef::from(&socket).set_linger(None)
+}
+
+/// Another program's connection to another destination can have the same local address and port.
+fn is_own_attempt(attempt: Attempt) -> bool {
+    let entry = SocketTable::open().and_then(|mut table| table.find_socket(attempt.key.local, attempt.key.remote));
+    entry.ok().flatten().is_some_and(|entry| {
+        has_own_socket(attempt.key.local, |socket| socket.cookie().is_ok_and(|cookie| cookie == entry.cookie))
+    })
 }
 
 /// Makes the mirror of an earlier connection send a keepalive probe. A connecting application answers it with a reset,
@@ -66,14 +122,19 @@ fn probe_mirror(mirror: SocketAddr, remote: SocketAddr) {
 
 /// Whether `is_match` holds for a TCP socket of this process that has the address `local`.
 fn has_own_socket(local: SocketAddr, is_match: impl Fn(SockRef<'_>) -> bool) -> bool {
+    let has_address = |socket: &SockRef<'_>| socket.local_addr().is_ok_and(|it| it.as_socket() == Some(local));
+    map_own_sockets(|socket| (has_address(&socket) && is_match(socket)).then_some(())).next().is_some()
+}
+
+/// Applies `get_value` to each TCP socket of this process.
+pub fn map_own_sockets<T>(get_value: impl Fn(SockRef<'_>) -> Option<T>) -> impl Iterator<Item = T> {
     let entries = fs::read_dir("/proc/self/fd").into_iter().flatten().flatten();
-    entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok()).any(|descriptor| {
+    entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok()).filter_map(move |descriptor| {
         // SAFETY: nothing closes, reads or writes through it, and every call fails if its owner has closed it.
         let descriptor = unsafe { BorrowedFd::borrow_raw(descriptor) };
-        let socket = SockRef::from(&descriptor);
-        socket.local_addr().is_ok_and(|it| it.as_socket() == Some(local))
-            && socket.r#type().is_ok_and(|it| it == Type::STREAM)
-            && is_match(socket)
+        Some(SockRef::from(&descriptor))
+            .filter(|it| it.r#type().is_ok_and(|it| it == Type::STREAM))
+            .and_then(&get_value)
     })
 }
 

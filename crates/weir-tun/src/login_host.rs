@@ -2,7 +2,7 @@
 //! service, because the credential may have expired.
 
 use std::{
-    fs::{self, File, TryLockError},
+    fs::{File, TryLockError},
     io::{self, Write},
     path::Path,
 };
@@ -15,16 +15,19 @@ pub struct LoginHost {
 }
 
 impl LoginHost {
-    pub fn publish(state_path: &Path, host: &str) -> io::Result<Self> {
+    pub fn publish(state_path: &Path, host: &str, port: u16) -> io::Result<Self> {
         let mut file = File::create(state_path.join(FILE_NAME))?;
-        file.write_all(host.trim_end_matches('.').as_bytes())?;
-        file.lock_shared()?;
+        file.write_all(format!("{} {port}", host.trim_end_matches('.').trim_matches(['[', ']'])).as_bytes())?;
+        file.lock()?;
         Ok(Self { _file: file })
     }
 
-    pub(crate) fn is_published(state_path: &Path, name: &str) -> bool {
-        let path = state_path.join(FILE_NAME);
-        fs::read(&path).is_ok_and(|host| host == name.as_bytes())
-            && File::open(path).is_ok_and(|file| matches!(file.try_lock(), Err(TryLockError::WouldBlock)))
+    /// Returns the provider's host and port while a login waits.
+    pub(crate) fn read(state_path: &Path) -> Option<(String, u16)> {
+        let file = File::open(state_path.join(FILE_NAME)).ok()?;
+        let text =
+            matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock)).then(|| io::read_to_string(file))?.ok()?;
+        let (host, port) = text.split_once(' ')?;
+        Some((host.into(), port.parse().ok()?))
     }
 }

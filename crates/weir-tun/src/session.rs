@@ -54,6 +54,8 @@ const LOOKUP_TIMEOUT: Duration = Duration::from_secs(3);
 const LOOKUP_INTERVAL: Duration = Duration::from_secs(300);
 /// The helper gets the list of flows at most this often.
 const FLOW_REPORT_INTERVAL: Duration = Duration::from_millis(100);
+/// How often the client checks whether the last connection to an address that it no longer dials has closed.
+const USED_ADDRESS_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Uses the TUN device whenever a helper offers it. Its thread ends when this is dropped.
 pub struct Tun {
@@ -191,8 +193,10 @@ async fn run_session(
     });
     let (mut dns_servers, mut tasks) = (JoinSet::new(), JoinSet::new());
     for socket in dns_sockets {
-        match socket.local_addr()?.as_socket().ok_or(io::ErrorKind::InvalidData)?.ip() {
-            address if address == CLIENT_SERVER => dns::start_server(&mut dns_servers, &session, session.pool, socket)?,
+        match socket.local_addr()?.as_socket().ok_or(io::ErrorKind::InvalidData)? {
+            address if address.ip() == CLIENT_SERVER => {
+                dns::start_server(&mut dns_servers, &session, session.pool, socket)?
+            }
             address => {
                 dns::start_server(&mut dns_servers, &session.router.create_endpoint(address), session.pool, socket)?
             }
@@ -328,16 +332,26 @@ impl DeviceContext {
         mut captures: watch::Receiver<Option<Capture>>,
     ) -> io::Result<()> {
         let (mut flows, mut exclusions) = (self.flows.subscribe(), self.bypass.exclusions.subscribe());
+        let (mut previous_addresses, mut sent_capture) = (BTreeSet::new(), None);
         loop {
             let capture = captures.borrow_and_update().clone();
             let keys = flows.borrow_and_update().keys().copied().collect();
-            let excluded_addresses = exclusions.borrow_and_update().values().flatten().copied().collect();
-            if let Some(capture) = capture {
-                protocol::send_message(writer, &Capture { flows: keys, excluded_addresses, ..capture }).await?;
+            let mut excluded_addresses =
+                BTreeSet::from_iter(exclusions.borrow_and_update().values().flatten().copied());
+            let is_in_subnet =
+                |address: &&IpAddr| capture.iter().flat_map(|it| &it.subnets).any(|it| it.contains(*address));
+            let removed_addresses = previous_addresses.difference(&excluded_addresses).filter(is_in_subnet);
+            let used_addresses = self.bypass.select_used_addresses(removed_addresses.copied().collect());
+            excluded_addresses.extend(&used_addresses);
+            previous_addresses.clone_from(&excluded_addresses);
+            let capture = capture.map(|capture| Capture { flows: keys, excluded_addresses, ..capture });
+            if let Some(capture) = capture.filter(|it| Some(it) != sent_capture.as_ref()) {
+                protocol::send_message(writer, sent_capture.insert(capture)).await?;
             }
             tokio::select! {
                 _ = captures.changed() => {}
                 _ = exclusions.changed() => {}
+                () = sleep(USED_ADDRESS_INTERVAL), if !used_addresses.is_empty() => {}
                 _ = sleep(FLOW_REPORT_INTERVAL).then(|()| flows.changed()) => {}
             }
         }

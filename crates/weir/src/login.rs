@@ -54,16 +54,16 @@ pub async fn run_login(config: Config, args: LoginArgs) -> Result<()> {
     let browser = create_browser_command();
     let default_flow = if browser.is_none() && login.has_device_flow() { Flow::Code } else { Flow::Browser };
     let mut exemption = None;
-    let mut exempt_host = |host: Option<&str>| exemption = host.map(|host| exempt_from_device(&state_directory, host));
+    let mut exempt_host = |url: &Url| exemption = Some(exempt_from_device(&state_directory, url));
     let identity = if args.flow.unwrap_or(default_flow) == Flow::Code {
         let show_code = |url: &Url, code: &str| {
-            exempt_host(url.host_str());
+            exempt_host(url);
             eprintln!("Open {url} on any device, and enter the code {code}");
         };
         login.run_device_flow(show_code).await?
     } else {
         let open_url = |url: &Url| {
-            exempt_host(url.host_str());
+            exempt_host(url);
             eprintln!("Sign in with your browser. If none opens, go to:\n{url}");
             if let Some(mut command) = browser {
                 let _ = command
@@ -79,14 +79,14 @@ pub async fn run_login(config: Config, args: LoginArgs) -> Result<()> {
     report_enrollment(config, previous, &identity).await
 }
 
-/// Keeps `host` out of a running client's TUN device until the result is dropped. A first login has no state directory yet.
+/// Keeps the host of `url` out of a running client's TUN device until the result is dropped. A first login has no state directory yet.
 #[cfg(target_os = "linux")]
-fn exempt_from_device(state_directory: &StateDirectory, host: &str) -> Option<weir_tun::LoginHost> {
-    weir_tun::LoginHost::publish(state_directory.path(), host).ok()
+fn exempt_from_device(state_directory: &StateDirectory, url: &Url) -> Option<weir_tun::LoginHost> {
+    weir_tun::LoginHost::publish(state_directory.path(), url.host_str()?, url.port_or_known_default()?).ok()
 }
 
 #[cfg(not(target_os = "linux"))]
-fn exempt_from_device(_: &StateDirectory, _: &str) {}
+fn exempt_from_device(_: &StateDirectory, _: &Url) {}
 
 /// `network` is `HOST`, `HOST:PORT` or an `https` URL.
 async fn discover_network(dialer: &Dialer, network: &str) -> Result<NetworkDocument> {

@@ -41,6 +41,8 @@ pub fn open_service_socket(
         let any: IpAddr = if peer.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
         let _ = socket.bind(&SocketAddr::new(any, port).into());
     }
+    #[cfg(target_os = "linux")]
+    weir_transport::tun_bypass::bind_outside_device((&socket).into(), peer.ip())?;
     socket.connect(&peer.into())?;
     socket.set_nonblocking(true)?;
     let (adapter, addresses) = create_adapter(socket.into())?;

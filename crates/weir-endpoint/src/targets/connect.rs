@@ -183,6 +183,8 @@ async fn connect_to_address(address: SocketAddr, purpose: Purpose<'_>) -> Result
         Purpose::Stream(..) => local_socket::enable_keepalive(SockRef::from(&socket))?,
         Purpose::Probe => local_socket::defer_handshake_ack(SockRef::from(&socket))?,
     }
+    #[cfg(target_os = "linux")]
+    weir_transport::tun_bypass::bind_outside_device(SockRef::from(&socket), address.ip())?;
     // An older kernel lacks the option, and connects all the same.
     let _ = platform::use_all_local_ports(SockRef::from(&socket));
     complete_handshake(socket, address, purpose).await.map_err(|error| match error.kind() {

@@ -45,7 +45,7 @@ pub fn query_system(name: &str, family: Option<Family>) -> io::Result<Option<Hos
         None => 0,
     };
     let hints = AddrInfoHints { flags: AI_CANONNAME, address, socktype: SockType::Stream.into(), protocol: 0 };
-    let entries = match dns_lookup::getaddrinfo(Some(name), None, Some(hints)) {
+    let entries = match system::run_without_device(|| dns_lookup::getaddrinfo(Some(name), None, Some(hints))) {
         Err(error) if matches!(error.kind(), LookupErrorKind::NoName | LookupErrorKind::NoData) => return Ok(None),
         result => result?.collect::<io::Result<Vec<_>>>()?,
     };
@@ -84,7 +84,10 @@ mod glibc {
     use std::{
         ffi::{CStr, CString, c_char, c_int, c_uint, c_ulong, c_ushort, c_void},
         io,
+        net::{Ipv4Addr, SocketAddrV4},
     };
+
+    use weir_transport::tun_bypass::{get_uncaptured_server, has_uncaptured_servers};
 
     /// `struct __res_state` of <resolv.h>.
     #[repr(C)]
@@ -110,7 +113,28 @@ mod glibc {
     unsafe extern "C" {
         fn __res_ninit(state: *mut ResolverState) -> c_int;
         fn __res_nclose(state: *mut ResolverState);
+        safe fn __res_init() -> c_int;
+        safe fn __res_state() -> *mut ResolverState;
         safe fn __h_errno_location() -> *mut c_int;
+    }
+
+    /// Runs `look_up` with this thread's name servers replaced by those that ignore a client's TUN device on this host.
+    /// The device would answer a service's name with an address that leads back to this connector.
+    pub fn run_without_device<R>(look_up: impl FnOnce() -> R) -> R {
+        if !has_uncaptured_servers() || __res_init() != 0 {
+            return look_up();
+        }
+        // SAFETY: the state belongs to this thread, and the field lies within the part that `ResolverState` mirrors.
+        let servers = unsafe { &mut (*__res_state()).nsaddr_list };
+        for entry in servers.iter_mut().filter(|it| c_int::from(it.sin_family) == libc::AF_INET) {
+            let address = Ipv4Addr::from(u32::from_be(entry.sin_addr.s_addr));
+            let server = get_uncaptured_server(SocketAddrV4::new(address, u16::from_be(entry.sin_port)));
+            (entry.sin_addr.s_addr, entry.sin_port) = (server.ip().to_bits().to_be(), server.port().to_be());
+        }
+        let result = look_up();
+        // The C library does not reload a state that has been edited.
+        __res_init();
+        result
     }
 
     /// Returns the search domains and `ndots`.
@@ -140,11 +164,13 @@ mod glibc {
         unsafe {
             let symbol = libc::dlsym(libc::RTLD_DEFAULT, c"res_query".as_ptr());
             let send_query = std::mem::transmute::<*mut c_void, Option<QueryFunction>>(symbol)?;
-            let size =
-                send_query(name.as_ptr(), CLASS_IN, record_type.into(), response.as_mut_ptr(), response.len() as c_int);
+            let (buffer, buffer_size) = (response.as_mut_ptr(), response.len() as c_int);
+            let (size, error_code) = run_without_device(|| {
+                (send_query(name.as_ptr(), CLASS_IN, record_type.into(), buffer, buffer_size), *__h_errno_location())
+            });
             response.truncate(size.max(0) as usize);
             response.shrink_to_fit();
-            Some(match *__h_errno_location() {
+            Some(match error_code {
                 code if size >= 0 || matches!(code, HOST_NOT_FOUND | NO_DATA) => Ok(response),
                 code => Err(io::Error::other(format!("res_query failed with h_errno {code}"))),
             })
@@ -154,6 +180,10 @@ mod glibc {
 
 #[cfg(not(all(target_os = "linux", target_env = "gnu", target_endian = "little")))]
 mod system {
+    pub fn run_without_device<R>(look_up: impl FnOnce() -> R) -> R {
+        look_up()
+    }
+
     pub fn read_search_list() -> (Vec<String>, usize) {
         Default::default()
     }

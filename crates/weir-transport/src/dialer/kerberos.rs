@@ -2,6 +2,16 @@
 //!
 //! The library is loaded at its first use, so that no computer needs it to start Weir.
 
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+
+/// The calls of the library that have not returned.
+static REQUEST_COUNT: AtomicUsize = AtomicUsize::new(0);
+
+/// Whether this process waits for the library, whose lookups and connections the dialer cannot keep out of a TUN device.
+pub fn is_requesting_ticket() -> bool {
+    REQUEST_COUNT.load(SeqCst) > 0
+}
+
 /// Blocks while it asks a KDC. The error says why there is no token for `HTTP@host`.
 #[cfg(not(target_os = "linux"))]
 pub fn create_token(_host: &str) -> Result<Vec<u8>, String> {
@@ -9,7 +19,12 @@ pub fn create_token(_host: &str) -> Result<Vec<u8>, String> {
 }
 
 #[cfg(target_os = "linux")]
-pub use self::gssapi::create_token;
+pub fn create_token(host: &str) -> Result<Vec<u8>, String> {
+    REQUEST_COUNT.fetch_add(1, SeqCst);
+    let result = gssapi::create_token(host);
+    REQUEST_COUNT.fetch_sub(1, SeqCst);
+    result
+}
 
 #[cfg(target_os = "linux")]
 mod gssapi {

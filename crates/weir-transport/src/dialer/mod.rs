@@ -35,6 +35,7 @@ pub use self::{
     bypass::DeviceBypass,
     config::{ConfigError, DialerConfig, Mode, ModeSetting, PROXY_VARIABLES},
     error::{DialError, Interception},
+    kerberos::is_requesting_ticket,
     login::{FIRST_LOGIN_RETRY_DELAY, LOGIN_RETRY_INTERVAL, PROXY_LOGIN_FILE},
     path_check::PathCheck,
     proxy::ProxyException,

@@ -1,6 +1,6 @@
 //! The client's server, which decides the reply to a query.
 
-use std::{io, time::Duration};
+use std::{io, net::IpAddr, time::Duration};
 
 use simple_dns::{RCODE, TYPE};
 use tokio::{
@@ -8,6 +8,7 @@ use tokio::{
     time::{Instant, timeout},
 };
 use weir_directory::{DOMAIN_SUFFIX, Destination, HostPattern, RecordType};
+use weir_transport::is_requesting_ticket;
 
 use super::{
     Responder,
@@ -22,6 +23,7 @@ const CHECK_TIMEOUT: Duration = Duration::from_secs(4);
 pub const SITE_TIMEOUT: Duration = Duration::from_secs(20);
 /// Any web page can make up names below a wildcard. From this use of the pool on, a new one must exist at its site.
 const MAX_UNCHECKED_PERCENT: usize = 25;
+const KDC_RECORD_PREFIXES: [&str; 2] = ["_kerberos._tcp.", "_kerberos._udp."];
 
 impl Responder for DeviceContext {
     async fn answer_request(&self, request: &[u8], is_udp: bool) -> Option<Vec<u8>> {
@@ -49,12 +51,19 @@ impl Responder for DeviceContext {
 /// Returns `None` if the name is not the network's.
 async fn answer_query(session: &DeviceContext, query: &Query<'_>) -> Option<Vec<u8>> {
     let (client, name) = (session.gateway.client(), query.name.as_str());
-    if let Some(address) = query.get_reverse_address().filter(|address| session.pool.subnet().contains(address)) {
-        return Some(match session.address_book.get_name(address) {
-            Some(name) if query.record_type == Some(TYPE::PTR) => query.reply_with_name(&name),
-            Some(_) => query.reply_without_records(RCODE::NoError),
-            None => query.reply_without_records(RCODE::NameError),
-        });
+    match query.get_reverse_address() {
+        Some(IpAddr::V4(address)) if session.pool.subnet().contains(&address) => {
+            return Some(match session.address_book.get_name(address) {
+                Some(name) if query.record_type == Some(TYPE::PTR) => query.reply_with_name(&name),
+                Some(_) => query.reply_without_records(RCODE::NoError),
+                None => query.reply_without_records(RCODE::NameError),
+            });
+        }
+        // The access network would learn the address, and choose the name by which Kerberos asks for a ticket.
+        Some(address) if session.bypass.is_captured(address) => {
+            return Some(query.reply_without_records(RCODE::NameError));
+        }
+        _ => {}
     }
     let record_type = match query.record_type {
         Some(TYPE::SRV) => Some(RecordType::Srv),
@@ -62,7 +71,7 @@ async fn answer_query(session: &DeviceContext, query: &Query<'_>) -> Option<Vec<
         _ => None,
     };
     let hosts = session.bypass.infrastructure_hosts.lock().clone();
-    if name.parse::<std::net::IpAddr>().is_ok() || hosts.contains(name) {
+    if name.parse::<IpAddr>().is_ok() || hosts.contains(name) {
         return None;
     }
     // After a failure, the resolver repeats a relay's name with a search domain, which a wildcard may cover.
@@ -70,7 +79,7 @@ async fn answer_query(session: &DeviceContext, query: &Query<'_>) -> Option<Vec<
         return Some(query.reply_without_records(RCODE::NameError));
     }
     // A provider that only its site's DNS knows stays a service.
-    if LoginHost::is_published(session.state_directory.path(), name)
+    if LoginHost::read(session.state_directory.path()).is_some_and(|(host, _)| host == name)
         && !timeout(FETCH_TIMEOUT, session.bypass.router.resolve_without_device(name))
             .await
             .unwrap_or_default()
@@ -79,10 +88,9 @@ async fn answer_query(session: &DeviceContext, query: &Query<'_>) -> Option<Vec<
         return None;
     }
     let service = name.strip_suffix(DOMAIN_SUFFIX);
-    let is_listed = || match (client.get_directory(), service, record_type) {
-        (directory, Some(service), _) => directory.contents().services.get(service).is_some(),
-        (directory, None, Some(_)) => directory.match_record_name(name).next().is_some(),
-        (directory, None, None) => directory.match_host(name).next().is_some(),
+    let is_listed = || match (client.get_directory(), service) {
+        (directory, Some(service)) => directory.contents().services.get(service).is_some(),
+        (directory, None) => directory.match_record_name(name).next().is_some(),
     };
     if service.is_none() && !is_listed() {
         if session.bypass.router.strip_search_domains(name).into_iter().any(|it| may_be_service(session, it)) {
@@ -101,15 +109,32 @@ async fn answer_query(session: &DeviceContext, query: &Query<'_>) -> Option<Vec<
             return service.map(|_| query.reply_without_records(code));
         }
     }
+    if record_type == Some(RecordType::Srv)
+        && let Some(reply) = find_own_kdc(session, query).await
+    {
+        return Some(reply);
+    }
+    let is_host = || service.is_some() || client.get_directory().match_host(name).next().is_some();
     let result = match record_type {
         Some(record_type) => query_site(session, name, record_type).await.map(|it| query.reply_with_records(&it)),
-        None if query.record_type == Some(TYPE::A) => answer_address(session, query).await,
+        None if query.record_type == Some(TYPE::A) && is_host() => answer_address(session, query).await,
         None => Ok(query.reply_without_records(RCODE::NoError)),
     };
     Some(result.unwrap_or_else(|error| {
         tracing::warn!(event = "tun_lookup_failed", name, %error);
         query.reply_without_records(RCODE::ServerFailure)
     }))
+}
+
+/// Answers the GSSAPI library from the computer's own servers, since no stream reaches the site before the proxy has its
+/// ticket. A query does not show its sender, so the reply is not cached and names only hosts that the device captures.
+async fn find_own_kdc(session: &DeviceContext, query: &Query<'_>) -> Option<Vec<u8>> {
+    if !is_requesting_ticket() || !KDC_RECORD_PREFIXES.iter().any(|prefix| query.name.starts_with(prefix)) {
+        return None;
+    }
+    let router = &session.bypass.router;
+    let response = timeout(FETCH_TIMEOUT, router.query_without_device(&query.name, TYPE::SRV)).await.ok()??;
+    query.reply_with_targets(&response, |target| session.bypass.is_name_captured(target))
 }
 
 /// Whether the resolver must not find `name` with a search domain. `NAME.weir.DOMAIN` can also be a public name.
@@ -133,11 +158,17 @@ async fn answer_address(session: &DeviceContext, query: &Query<'_>) -> io::Resul
     let is_searched = !session.bypass.router.strip_search_domains(name).is_empty();
     let is_over_limit = book.get_address(name).is_none() && book.get_used_percent() >= MAX_UNCHECKED_PERCENT;
     if !is_listed && (is_searched || is_over_limit) && !session.verified_names.lock().contains(name) {
-        if timeout(CHECK_TIMEOUT, query_site(session, name, RecordType::A)).await??.is_empty() {
-            return Ok(query.reply_without_records(RCODE::NameError));
+        match timeout(CHECK_TIMEOUT, query_site(session, name, RecordType::A)).await.unwrap_or_else(|it| Err(it.into()))
+        {
+            Ok(response) if response.is_empty() => return Ok(query.reply_without_records(RCODE::NameError)),
+            Ok(_) => {
+                book.allocate_address(name, is_listed).await?;
+                session.verified_names.lock().insert(name.clone());
+            }
+            // The name may be that of the KDC, without whose ticket no site can be asked.
+            Err(_) if is_requesting_ticket() && !is_over_limit => {}
+            Err(error) => return Err(error),
         }
-        book.allocate_address(name, is_listed).await?;
-        session.verified_names.lock().insert(name.clone());
     }
     let address = book.allocate_address(name, is_listed).await?;
     if session.network.borrow().pool_conflicts.contains(&address.into()) {

@@ -41,10 +41,15 @@ impl<'a> Query<'a> {
         Some(Self { name: labels.join(".").to_ascii_lowercase(), packet, record_type, max_reply_size })
     }
 
-    /// Returns the address of a name under `in-addr.arpa`.
-    pub fn get_reverse_address(&self) -> Option<Ipv4Addr> {
+    /// Returns the address of a name under `in-addr.arpa` or `ip6.arpa`.
+    pub fn get_reverse_address(&self) -> Option<IpAddr> {
+        if let Some(labels) = self.name.strip_suffix(".ip6.arpa") {
+            let digits: String = labels.rsplit('.').filter(|label| label.len() == 1).collect();
+            let bits = u128::from_str_radix(&digits, 16).ok().filter(|_| digits.len() == 32 && labels.len() == 63)?;
+            return Some(Ipv6Addr::from(bits).into());
+        }
         let reversed: Ipv4Addr = self.name.strip_suffix(".in-addr.arpa")?.parse().ok()?;
-        Some(reversed.to_bits().swap_bytes().into())
+        Some(Ipv4Addr::from(reversed.to_bits().swap_bytes()).into())
     }
 
     pub fn reply_without_records(&self, code: RCODE) -> Vec<u8> {
@@ -69,6 +74,16 @@ impl<'a> Query<'a> {
         };
         let records = records.into_iter().filter(|record| Some(record.rdata.type_code()) == self.record_type);
         self.build_reply(RCODE::NoError, records.map(|record| (record.ttl, record.rdata)).collect())
+    }
+
+    /// Copies the SRV records of `response` whose target `is_allowed`, with a TTL of 0. Returns `None` if there is none.
+    pub fn reply_with_targets(&self, response: &[u8], is_allowed: impl Fn(&str) -> bool) -> Option<Vec<u8>> {
+        let mut records = Vec::from_iter(Packet::parse(response).ok()?.answers.into_iter().map(|it| (0, it.rdata)));
+        let is_plain = |name: &Name<'_>| name.as_bytes().all(|label| !label.contains(&b'.'));
+        records.retain(|(_, data)| {
+            matches!(data, RData::SRV(it) if is_plain(&it.target) && is_allowed(&it.target.to_string().to_ascii_lowercase()))
+        });
+        (!records.is_empty()).then(|| self.build_reply(RCODE::NoError, records))
     }
 
     fn build_reply(&self, code: RCODE, records: Vec<(u32, RData<'_>)>) -> Vec<u8> {

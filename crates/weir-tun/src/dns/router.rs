@@ -18,16 +18,17 @@ use tokio::{
     sync::{Semaphore, oneshot},
     time::{Instant, timeout, timeout_at},
 };
+use weir_transport::tun_bypass::UNCAPTURED_DNS_PORT;
 
 use super::{
     DNS_PORT, MAX_TASK_COUNT, Responder,
     answer::SITE_TIMEOUT,
-    message::{Query, build_query, has_response_code, list_addresses},
+    message::{Query, build_query, has_response_code, is_truncated, list_addresses},
     read_message,
     scope::{Scope, select_servers},
     write_message,
 };
-use crate::{names::CapturedNames, protocol::NetworkState};
+use crate::{helper::resolved::RESOLVED_STUB, names::CapturedNames, protocol::NetworkState};
 
 /// Where the client answers. It refuses a name that is not the network's.
 pub const CLIENT_SERVER: Ipv4Addr = Ipv4Addr::new(127, 119, 101, 54);
@@ -73,6 +74,8 @@ pub struct RouterEndpoint {
     router: Arc<Router>,
     /// Within `LOOPBACK_SERVERS`. `None` is the device's address, which systemd-resolved asks.
     server_index: Option<usize>,
+    /// It answers a service's name too as the computer would without the device.
+    is_uncaptured: bool,
 }
 
 impl Responder for RouterEndpoint {
@@ -86,7 +89,8 @@ impl Responder for RouterEndpoint {
         let is_answer = |reply: &Vec<u8>| !has_response_code(reply, RCODE::Refused);
         let is_listed = router.names.read().is_listed(&query.name);
         let has_listed_prefix = |it| router.names.read().is_listed(it);
-        if is_listed || router.strip_search_domains(&query.name).into_iter().any(has_listed_prefix) {
+        let is_captured = is_listed || router.strip_search_domains(&query.name).into_iter().any(has_listed_prefix);
+        if is_captured && !self.is_uncaptured {
             let reply = router.query_client(request, is_udp, now + SITE_TIMEOUT).await?;
             if is_answer(&reply) {
                 return Some(reply);
@@ -94,11 +98,16 @@ impl Responder for RouterEndpoint {
         }
         let deadline = Instant::now() + FORWARD_TIMEOUT;
         let mut reply = tokio::select! {
-            reply = timeout(MAX_RESOLVER_TIMEOUT, self.query_resolvers(&query.name, request, is_udp)) => reply.ok()?,
+            reply = timeout(MAX_RESOLVER_TIMEOUT, self.query_resolvers(&query.name, is_captured, request, is_udp)) => reply.ok()?,
             _ = router.register_forward() => return None,
         };
+        // The name has become a service's meanwhile, and systemd-resolved would cache the other answer.
+        if !is_listed && !self.is_uncaptured && router.names.read().is_listed(&query.name) {
+            let own_reply = router.query_client(request, is_udp, Instant::now() + SITE_TIMEOUT).await?;
+            return Some(own_reply).filter(is_answer).or(reply);
+        }
         let is_unknown = reply.as_ref().is_none_or(|reply| has_response_code(reply, RCODE::NameError));
-        if is_unknown && !is_listed && router.names.read().has_parent_domain(&query.name) {
+        if is_unknown && !is_listed && !self.is_uncaptured && router.names.read().has_parent_domain(&query.name) {
             reply = router.query_client(request, is_udp, deadline).await.filter(is_answer).or(reply);
         }
         // No server was reachable. systemd-resolved would keep a SERVFAIL after the network has returned.
@@ -112,12 +121,19 @@ impl Responder for RouterEndpoint {
 }
 
 impl RouterEndpoint {
-    async fn query_resolvers(&self, name: &str, request: &[u8], is_udp: bool) -> Option<Vec<u8>> {
-        if let Some(index) = self.server_index {
-            let server = *self.router.resolvers.read().0.get(index)?;
-            if self.router.resolvers.read().1.looping_server != Some(server.ip()) {
-                return forward_request(server, request, is_udp).await.ok();
-            }
+    async fn query_resolvers(&self, name: &str, is_captured: bool, request: &[u8], is_udp: bool) -> Option<Vec<u8>> {
+        let server = match self.server_index {
+            Some(index) => Some(*self.router.resolvers.read().0.get(index)?),
+            None => self.is_uncaptured.then_some((RESOLVED_STUB, DNS_PORT).into()),
+        };
+        let is_looping = |server: &SocketAddr| {
+            let (_, Upstreams { looping_server, scopes, .. }) = &*self.router.resolvers.read();
+            // systemd-resolved would send a captured name to the device.
+            *looping_server == Some(server.ip())
+                || (self.is_uncaptured && is_captured && scopes.is_some() && server.ip() == RESOLVED_STUB)
+        };
+        if let Some(server) = server.filter(|it| !is_looping(it)) {
+            return forward_request(server, request, is_udp).await.ok();
         }
         let server_lists = match &*self.router.resolvers.read() {
             (_, Upstreams { scopes: Some(scopes), .. }) => select_servers(scopes, name),
@@ -137,9 +153,10 @@ impl RouterEndpoint {
 }
 
 impl Router {
-    pub fn create_endpoint(self: &Arc<Self>, address: IpAddr) -> Arc<RouterEndpoint> {
-        let server_index = LOOPBACK_SERVERS.iter().position(|&server| address == server);
-        Arc::new(RouterEndpoint { router: self.clone(), server_index })
+    pub fn create_endpoint(self: &Arc<Self>, address: SocketAddr) -> Arc<RouterEndpoint> {
+        let server_index = LOOPBACK_SERVERS.iter().position(|&server| address.ip() == server);
+        let is_uncaptured = address.port() == UNCAPTURED_DNS_PORT;
+        Arc::new(RouterEndpoint { router: self.clone(), server_index, is_uncaptured })
     }
 
     pub fn set_resolvers(&self, state: &NetworkState) {
@@ -159,12 +176,22 @@ impl Router {
 
     /// Asks the computer's own servers, even for a captured `name`.
     pub async fn resolve_without_device(self: &Arc<Self>, name: &str) -> Vec<IpAddr> {
-        let endpoint = &RouterEndpoint { router: self.clone(), server_index: None };
-        let query_addresses = async |record_type| {
-            Some(list_addresses(&endpoint.query_resolvers(name, &build_query(name, record_type)?, true).await?))
-        };
+        let query_addresses =
+            async |record_type| Some(list_addresses(&self.query_without_device(name, record_type).await?));
         let (ipv4, ipv6) = tokio::join!(query_addresses(TYPE::A), query_addresses(TYPE::AAAA));
         ipv4.into_iter().chain(ipv6).flatten().collect()
+    }
+
+    /// Returns the reply of the computer's own servers, even for a captured `name`.
+    pub async fn query_without_device(self: &Arc<Self>, name: &str, record_type: TYPE) -> Option<Vec<u8>> {
+        let endpoint = RouterEndpoint { router: self.clone(), server_index: None, is_uncaptured: false };
+        let request = build_query(name, record_type)?;
+        match endpoint.query_resolvers(name, true, &request, true).await? {
+            reply if is_truncated(&reply) => {
+                endpoint.query_resolvers(name, true, &request, false).await.or(Some(reply))
+            }
+            reply => Some(reply),
+        }
     }
 
     /// Lets the queries that wait for the computer's servers finish, for up to `FORWARD_TIMEOUT`.

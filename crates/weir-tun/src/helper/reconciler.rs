@@ -16,6 +16,7 @@ use tokio::{io::AsyncWrite, net::UnixStream, sync::watch, time::sleep};
 
 use super::{
     cleanup::abort_broadcast_connections,
+    resolved::ResolvedState,
     resolver::{ResolverMonitor, ResolverState},
     routes::{RouteMonitor, RouteRequest, RouteTable},
     settings::replace_settings,
@@ -154,6 +155,7 @@ impl Reconciler<'_> {
         let (server, mut captures) = (self.pool.get_address(Side::Application, false), self.capture.subscribe());
         // Without an inotify instance to spare, the poll remains.
         let monitor = ResolverMonitor::open().inspect_err(|error| tracing::warn!(event = "tun_failed", %error)).ok();
+        let (mut reports, mut cached_inputs) = (self.report.subscribe(), None);
         loop {
             monitor.iter().for_each(ResolverMonitor::add_watches);
             let resolver = ResolverState::read(server).await;
@@ -162,9 +164,16 @@ impl Reconciler<'_> {
             update_value(&self.resolvers, |it| *it = Some(servers.clone()));
             update_value(&self.report, |it| (it.state.resolvers, it.state.upstreams) = (servers, upstreams));
             self.router.set_resolvers(&self.report.borrow().state);
-            let mut interval = POLL_INTERVAL;
+            let (mut interval, location) = (POLL_INTERVAL, self.report.borrow().state.get_location());
             if let Some(capture) = &capture {
-                let result = resolver.route_domains(server, capture).await.map_err(|error| error.to_string());
+                let mut result = resolver.route_domains(server, capture).await;
+                // systemd-resolved keeps what the device has forwarded, although that depends on these.
+                let upstreams = self.report.borrow().state.upstreams.clone();
+                let inputs = Some((capture.names.clone(), upstreams, location.clone()));
+                if matches!(resolver.resolved, Some(Ok(_))) && inputs != cached_inputs {
+                    result = result.and(ResolvedState::flush_caches().await.map(|()| cached_inputs = inputs));
+                }
+                let result = result.map_err(|error| error.to_string());
                 if result.is_ok() && resolver.resolved.is_some() {
                     interval = RESOLVED_POLL_INTERVAL;
                 }
@@ -176,6 +185,7 @@ impl Reconciler<'_> {
             tokio::select! {
                 Some(()) = OptionFuture::from(monitor.as_ref().map(ResolverMonitor::wait_for_change)) => {}
                 _ = captures.wait_for(has_new_names) => {}
+                _ = reports.wait_for(|it| it.state.get_location() != location) => {}
                 () = sleep(interval) => {}
             }
         }

@@ -45,6 +45,10 @@ impl ResolvedState {
         Ok(Self::parse(&String::from_utf8_lossy(&output), device_server))
     }
 
+    pub async fn flush_caches() -> io::Result<()> {
+        run_program("resolvectl", &["flush-caches"], "").await.map(drop)
+    }
+
     /// `text` is the output of `resolvectl status`.
     pub fn parse(text: &str, device_server: IpAddr) -> Self {
         let (mut state, mut fallback_servers) = (Self::default(), Vec::new());

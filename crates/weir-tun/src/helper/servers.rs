@@ -1,15 +1,10 @@
 //! The helper's DNS sockets.
 
-use std::{
-    convert::Infallible,
-    io,
-    net::{IpAddr, SocketAddr},
-    sync::Arc,
-    time::Duration,
-};
+use std::{convert::Infallible, io, net::SocketAddr, sync::Arc, time::Duration};
 
 use socket2::{Domain, Socket, Type};
 use tokio::{task::JoinSet, time::sleep};
+use weir_transport::tun_bypass::{UNCAPTURED_DNS_PORT, UNCAPTURED_STUB};
 
 use super::resolver::{ResolverState, restore_resolver};
 use crate::{
@@ -30,6 +25,8 @@ const IDLE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 pub struct DnsServers {
     pub router: Arc<Router>,
     loopback_sockets: Vec<Socket>,
+    /// Of the UDP servers that ignore the device.
+    uncaptured_count: usize,
     loopback_tasks: JoinSet<()>,
     session_tasks: JoinSet<()>,
 }
@@ -37,25 +34,40 @@ pub struct DnsServers {
 impl DnsServers {
     /// Returns the sockets that only the client serves, and those that it shares with the helper.
     pub fn start_session(&mut self, pool: Pool) -> io::Result<[Vec<Socket>; 2]> {
-        let start_server = |tasks: &mut JoinSet<()>, address: IpAddr, socket: &Socket| {
+        super::log_failure(self.start_uncaptured_servers(pool));
+        let start_server = |tasks: &mut JoinSet<()>, address: SocketAddr, socket: &Socket| {
             dns::start_server(tasks, &self.router.create_endpoint(address), pool, socket.try_clone()?)
         };
-        let loopback_addresses = LOOPBACK_SERVERS.map(IpAddr::from);
+        let loopback_addresses = LOOPBACK_SERVERS.map(|address| SocketAddr::from((address, DNS_PORT)));
         for &address in &loopback_addresses[self.loopback_sockets.len()..] {
             let socket = bind_socket(address, Type::DGRAM)?;
             start_server(&mut self.loopback_tasks, address, &socket)?;
             self.loopback_sockets.push(socket);
         }
         let mut shared_sockets = self.loopback_sockets.iter().map(Socket::try_clone).collect::<io::Result<Vec<_>>>()?;
-        let device_address = pool.get_address(Side::Application, false);
+        let device_address = SocketAddr::new(pool.get_address(Side::Application, false), DNS_PORT);
         let addresses = loopback_addresses.into_iter().chain([device_address]);
         let listeners = addresses.filter_map(|address| Some((address, bind_listener(address)?)));
         for (address, socket) in listeners.chain([(device_address, bind_socket(device_address, Type::DGRAM)?)]) {
             start_server(&mut self.session_tasks, address, &socket)?;
             shared_sockets.push(socket);
         }
-        let own_sockets = [bind_socket(CLIENT_SERVER.into(), Type::DGRAM)?].into_iter();
-        Ok([own_sockets.chain(bind_listener(CLIENT_SERVER.into())).collect(), shared_sockets])
+        let client_address = (CLIENT_SERVER, DNS_PORT).into();
+        let own_sockets = [bind_socket(client_address, Type::DGRAM)?].into_iter();
+        Ok([own_sockets.chain(bind_listener(client_address)).collect(), shared_sockets])
+    }
+
+    /// A connector on this host uses them, once the last one exists.
+    fn start_uncaptured_servers(&mut self, pool: Pool) -> io::Result<()> {
+        let addresses = LOOPBACK_SERVERS.map(|address| SocketAddr::from((address, UNCAPTURED_DNS_PORT)));
+        for address in addresses.into_iter().chain([UNCAPTURED_STUB.into()]).skip(self.uncaptured_count) {
+            let endpoint = self.router.create_endpoint(address);
+            for socket in [bind_socket(address, Type::DGRAM)?].into_iter().chain(bind_listener(address)) {
+                dns::start_server(&mut self.loopback_tasks, &endpoint, pool, socket)?;
+            }
+            self.uncaptured_count += 1;
+        }
+        Ok(())
     }
 
     pub async fn end_session(&mut self) {
@@ -75,13 +87,12 @@ impl DnsServers {
 }
 
 /// Another server may listen on the port for all addresses. UDP can share it, and only large replies need TCP.
-fn bind_listener(address: IpAddr) -> Option<Socket> {
+fn bind_listener(address: SocketAddr) -> Option<Socket> {
     bind_socket(address, Type::STREAM).ok().filter(|socket| socket.listen(128).is_ok())
 }
 
-fn bind_socket(address: IpAddr, socket_type: Type) -> io::Result<Socket> {
-    let (address, socket) =
-        (SocketAddr::new(address, DNS_PORT), Socket::new(Domain::IPV4, socket_type.nonblocking(), None)?);
+fn bind_socket(address: SocketAddr, socket_type: Type) -> io::Result<Socket> {
+    let socket = Socket::new(Domain::IPV4, socket_type.nonblocking(), None)?;
     socket.set_reuse_address(true)?;
     socket.bind(&address.into()).map_err(|error| io::Error::other(format!("cannot bind {address}: {error}")))?;
     Ok(socket)

@@ -88,13 +88,107 @@ fn provider_below_a_wildcard_is_captured_except_during_a_login() {
         })
     });
     let (_helper, state_directory) = (start_helper(&client), client.get_state_directory());
-    let login = weir_tun::LoginHost::publish(state_directory.path(), "login.plant.example").unwrap();
+    let login = weir_tun::LoginHost::publish(state_directory.path(), "login.plant.example", 443).unwrap();
     assert_eq!(resolve_name(&client, "login.plant.example"), Some(HOTEL_ADDRESS.into()));
     assert!(is_synthetic(resolve_name(&client, "a.plant.example")));
     drop(login);
     wait_until("the name is captured again", || is_synthetic(resolve_name(&client, "login.plant.example")));
-    let _login = weir_tun::LoginHost::publish(state_directory.path(), "internal.plant.example").unwrap();
+    let _login = weir_tun::LoginHost::publish(state_directory.path(), "internal.plant.example", 443).unwrap();
     assert!(is_synthetic(resolve_name(&client, "internal.plant.example")));
+}
+
+/// Gives `host` an address within the service's subnet, to which the client has a less specific route.
+fn add_office_address(client: &HostedNode, host: &Host, address: &str) {
+    let script = format!(
+        "ip link add office type veth peer name office netns {}; ip link set office up
+         ip address add 10.99.0.2/24 dev office; ip address add {address} dev lo",
+        client.pid
+    );
+    read_output(host.command("sh").args(["-ec", &script]));
+    let script =
+        "ip link set office up; ip address add 10.99.0.1/24 dev office; ip route add 10.16.0.0/12 via 10.99.0.2";
+    read_output(client.host.command("sh").args(["-ec", script]));
+    client.host.set_sysctl("net.ipv4.conf.all.rp_filter", "2").unwrap();
+    client.host.set_firewall(weir_lab::Firewall::Open).unwrap();
+}
+
+#[test]
+fn provider_within_a_subnet_is_reached_directly_only_at_its_port_and_during_a_login() {
+    require_lab!();
+    let (deployment, client) = start_site();
+    let provider = deployment.lab.add_host("provider").unwrap();
+    crate::targets::serve_dns(&client, "127.0.0.1", |_, is_ipv4| Some((0, [10, 20, 0, 9].repeat(is_ipv4.into()))));
+    let (_helper, state_directory) = (start_helper(&client), client.get_state_directory());
+    add_office_address(&client, &provider, "10.20.0.9");
+    let [listener, _other_listener, service_listener] = [443, 444, 80].map(|it| listen_on_all_addresses(&provider, it));
+    for host in ["login.plant.example", "sso.other.example", "10.20.0.9"] {
+        assert!(connect_to_host(&client, "10.20.0.9", 443).is_err(), "{host}");
+        let login = weir_tun::LoginHost::publish(state_directory.path(), host, 443).unwrap();
+        let (mut browser, mut server) = open_connection(&client, host, &listener);
+        browser.write_all(b"x").and_then(|()| server.read_exact(&mut [0])).unwrap();
+        assert!(connect_to_host(&client, "10.20.0.9", 444).is_err(), "{host}");
+        drop(login);
+        assert_reset(&mut browser);
+    }
+    // A stream is preferred, and the port of a service leads outside the device only if that stream is refused.
+    add_site_hosts(&deployment, &[("provider", "10.20.0.9")]);
+    let _login = weir_tun::LoginHost::publish(state_directory.path(), "10.20.0.9", 80).unwrap();
+    let site_listener = listen_on_all_addresses(&deployment.connector.host, 80);
+    open_connection(&client, "10.20.0.9", &site_listener);
+    deployment.run_admin(&["revoke", "laptop"]);
+    wait_until("the stream is refused", || client.open_stream("app", 81).is_err_and(|code| code == 2));
+    open_connection(&client, "10.20.0.9", &service_listener);
+}
+
+#[test]
+fn address_of_a_proxy_stays_outside_the_device_while_a_link_uses_it() {
+    require_lab!();
+    let (deployment, mut client) = start_site();
+    let (office, last_byte) = (deployment.lab.add_host("office").unwrap(), Arc::new(Mutex::new(8)));
+    deployment.publish_names(&office);
+    let (answer, proxy, tunnels) =
+        (last_byte.clone(), listen_on_all_addresses(&office, 3128), Arc::new(Mutex::new(Vec::new())));
+    crate::targets::serve_dns(&client, "127.0.0.1", move |_, is_ipv4| {
+        Some((0, [10, 20, 9, *answer.lock().unwrap()].repeat(is_ipv4.into())))
+    });
+    let accepted_tunnels = tunnels.clone();
+    office.spawn(move || {
+        for mut stream in proxy.incoming().flatten() {
+            let lines = io::BufRead::lines(io::BufReader::new(&stream)).map_while(Result::ok);
+            let head: String = lines.take_while(|line| !line.is_empty()).collect();
+            let Some(Ok(relay)) = head.split(' ').nth(1).map(TcpStream::connect) else { continue };
+            _ = stream.write_all(b"HTTP/1.1 200 OK\r\n\r\n");
+            accepted_tunnels.lock().unwrap().push(stream.try_clone().unwrap());
+            for (mut source, mut sink) in [(stream.try_clone().unwrap(), relay.try_clone().unwrap()), (relay, stream)] {
+                std::thread::spawn(move || {
+                    io::copy(&mut source, &mut sink).map(|_| sink.shutdown(std::net::Shutdown::Both))
+                });
+            }
+        }
+    });
+    add_office_address(&client, &office, "10.20.9.8/24");
+    client.add_settings("dialer.proxy = 'proxy.office.example:3128'\ndialer.mode = 'proxy'");
+    client.start();
+    let _helper = Process::spawn(&mut client.create_command(&["tun", "serve", "--user", "root"]));
+    client.wait_for_metric("weir_client_tun_active", 1.0);
+    let listener = listen_on_all_addresses(&deployment.connector.host, 80);
+    let (mut application, mut service) = open_connection(&client, "app.corp.example", &listener);
+    *last_byte.lock().unwrap() = 9;
+    read_output(client.host.command("ip").args(["route", "add", "172.31.0.0/16", "via", "10.99.0.3"]));
+    wait_until("the proxy's new address is excluded", || !is_captured(&client, "10.20.9.9"));
+    for _ in 0..10 {
+        std::thread::sleep(std::time::Duration::from_millis(500));
+        assert!(!is_captured(&client, "10.20.9.8"), "the device has taken the address of the open links");
+        application.write_all(b"x").and_then(|()| service.read_exact(&mut [0])).unwrap();
+    }
+    tunnels.lock().unwrap().iter().for_each(|tunnel| _ = tunnel.shutdown(std::net::Shutdown::Both));
+    wait_until("the unused address is captured", || is_captured(&client, "10.20.9.8"));
+}
+
+#[test]
+fn client_without_a_link_finds_its_kdc_by_srv_records() {
+    require_lab!();
+    check_proxy_ticket(true);
 }
 
 #[test]
@@ -110,7 +204,11 @@ fn check_proxy_ticket(uses_srv_records: bool) {
     let IpAddr::V4(office_address) = office.get_address() else { panic!("the office has no IPv4 address") };
     mount_unpacked_programs(&office, deployment.directory());
     let script = "samba-tool spn add -s /run/smb.conf HTTP/proxy.corp.example 'dc$'";
-    let _samba = start_domain_controller(&office, &office_address.to_string(), script);
+    add_office_address(&client, &office, "10.20.0.88");
+    // The domain's DNS has this address for its controller.
+    read_output(office.command("ip").args(["address", "add", "192.0.2.1", "dev", "lo"]));
+    read_output(client.host.command("ip").args(["route", "add", "192.0.2.1", "via", "10.99.0.2"]));
+    let _samba = start_domain_controller(&office, &format!("10.20.0.88/8 192.0.2.1/8 {office_address}"), script);
     let host = if uses_srv_records { "*.corp.example" } else { "dc.corp.example" };
     add_services(
         &deployment,
@@ -122,16 +220,15 @@ fn check_proxy_ticket(uses_srv_records: bool) {
     let mut krb5_conf =
         String::from("[libdefaults]\ndefault_realm = CORP.EXAMPLE\ndns_canonicalize_hostname = false\n");
     if uses_srv_records {
-        client
-            .host
-            .set_hosts_entries(
-                &["dc.corp.example", "dc.corp.example.", "proxy.corp.example"].map(|it| (it, office.get_address())),
-            )
-            .unwrap();
-        client.host.run(|| fs::write("/etc/resolv.conf", format!("nameserver {office_address}\n")).unwrap());
+        client.host.set_hosts_entries(&[("proxy.corp.example", office.get_address())]).unwrap();
+        client.host.run(|| {
+            fs::write("/etc/resolv.conf", format!("nameserver {office_address}\nsearch corp.example\n")).unwrap()
+        });
     } else {
-        let address = office_address.octets();
-        crate::targets::serve_dns(&client, "127.0.0.1", move |_, is_ipv4| Some((0, address.repeat(is_ipv4.into()))));
+        let (kdc_address, proxy_address) = ([10, 20, 0, 88], office_address.octets());
+        crate::targets::serve_dns(&client, "127.0.0.1", move |name, is_ipv4| {
+            Some((0, if name.starts_with(b"\x02dc") { kdc_address } else { proxy_address }.repeat(is_ipv4.into())))
+        });
         krb5_conf += "[realms]\nCORP.EXAMPLE = {\nkdc = dc.corp.example\n}\n";
     }
     fs::write(client.directory().join("krb5.conf"), krb5_conf).unwrap();
@@ -160,6 +257,11 @@ fn check_proxy_ticket(uses_srv_records: bool) {
         let _ = client.create_command(&["status"]).output();
         requests.lock().unwrap().contains("Proxy-Authorization: Negotiate ")
     });
+    assert!(is_captured(&client, "10.20.0.88"), "the KDC's address leads other programs to the access network");
+    if uses_srv_records {
+        client.host.run(|| fs::write("/etc/resolv.conf", format!("nameserver {office_address}\n")).unwrap());
+        wait_until("the KDC's name is captured", || is_synthetic(resolve_name(&client, "dc.corp.example")));
+    }
     assert!(is_synthetic(resolve_name(&client, "dc.corp.example")));
     assert!(connect_to_host(&client, "dc.corp.example", 88).is_err(), "another program has bypassed the device");
 }
@@ -167,24 +269,15 @@ fn check_proxy_ticket(uses_srv_records: bool) {
 mod known_issues {
     use super::*;
 
-    /// The device sends the query to the site, which the client cannot reach yet. See `journal/bugs/laptop-17.md`.
+    /// Only the browser learns of the second host. See `journal/bugs/reports-9.md`.
     #[test]
-    #[should_panic(expected = "the proxy gets a ticket")]
-    fn client_without_a_link_finds_its_kdc_by_srv_records() {
-        assert!(!weir_lab::should_skip_test(), "skipped, as if it had timed out before the proxy gets a ticket");
-        check_proxy_ticket(true);
-    }
-
-    /// See `journal/bugs/reports-9.md`.
-    #[test]
-    #[should_panic(expected = "the provider's address is captured")]
-    fn provider_within_a_subnet_is_not_captured_during_a_login() {
-        assert!(!weir_lab::should_skip_test(), "skipped, as if the provider's address is captured");
+    #[should_panic(expected = "the second host is captured")]
+    fn second_host_of_a_provider_is_not_captured_during_a_login() {
+        assert!(!weir_lab::should_skip_test(), "skipped, as if the second host is captured");
         let (_deployment, client) = start_site();
-        crate::targets::serve_dns(&client, "127.0.0.1", |_, is_ipv4| Some((0, [10, 20, 0, 9].repeat(is_ipv4.into()))));
-        let _helper = start_helper(&client);
-        let _login = weir_tun::LoginHost::publish(client.get_state_directory().path(), "login.plant.example").unwrap();
-        assert_eq!(resolve_name(&client, "login.plant.example"), Some([10, 20, 0, 9].into()));
-        assert!(!is_captured(&client, "10.20.0.9"), "the provider's address is captured");
+        start_hotel_dns(&client);
+        let (_helper, state_directory) = (start_helper(&client), client.get_state_directory());
+        let _login = weir_tun::LoginHost::publish(state_directory.path(), "login.plant.example", 443).unwrap();
+        assert!(!is_synthetic(resolve_name(&client, "mfa.plant.example")), "the second host is captured");
     }
 }

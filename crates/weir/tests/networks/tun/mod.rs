@@ -2,6 +2,7 @@
 
 mod bypass;
 mod connections;
+mod connector_host;
 mod flows;
 mod measurements;
 mod names;

@@ -1,6 +1,9 @@
 //! Split DNS, with and without systemd-resolved.
 
-use std::net::UdpSocket;
+use std::{
+    net::UdpSocket,
+    sync::{Arc, Mutex},
+};
 
 use super::*;
 
@@ -165,12 +168,56 @@ fn idle_client_captures_each_new_name_and_subnet_and_a_granted_one() {
     let _helper = start_helper(&client);
     for index in 1..=3 {
         let hosts = format!("['db.new-{index}.example', '10.3{index}.0.0/16']");
-        add_services(&deployment, &format!("[[service]]\nname = 'db{index}'\nsite = 'site'\nport = 1\nhosts = {hosts}\n"));
+        add_services(
+            &deployment,
+            &format!("[[service]]\nname = 'db{index}'\nsite = 'site'\nport = 1\nhosts = {hosts}\n"),
+        );
         wait_until("the new subnet is captured", || is_captured(&client, &format!("10.3{index}.0.1")));
         assert!(is_synthetic(resolve_name(&client, &format!("db.new-{index}.example"))));
     }
     for (groups, is_granted) in [("--none", false), ("field", true)] {
         deployment.run_admin(&["set-groups", "laptop", groups]);
         wait_until("the subnet follows the groups", || is_captured(&client, "10.31.0.1") == is_granted);
+    }
+}
+
+#[test]
+fn no_record_of_a_service_and_no_reverse_name_of_a_captured_address_reaches_the_access_network() {
+    require_lab!();
+    for has_resolved in [false, true] {
+        let (_deployment, client) = start_site();
+        let queries = Arc::new(Mutex::new(Vec::new()));
+        let log = queries.clone();
+        crate::targets::serve_dns(&client, "127.0.0.1", move |name, _| {
+            log.lock().unwrap().push(name.to_vec());
+            Some((3, Vec::new()))
+        });
+        read_output(client.host.command("ip").args(["route", "add", "10.20.7.0/24", "dev", "wan"]));
+        let _bus = has_resolved.then(|| prepare_resolved(&client));
+        let _resolved = has_resolved.then(|| start_resolved(&client));
+        let _helper = start_helper(&client);
+        let socket = client.host.run(|| UdpSocket::bind("127.0.0.1:0").unwrap());
+        socket.connect(if has_resolved { "127.0.0.53:53" } else { "127.119.101.53:53" }).unwrap();
+        socket.set_read_timeout(Some(TIMEOUT)).unwrap();
+        let ipv6_name = |third_label| format!("1.{}{third_label}.0.0.0.0.0.0.0.0.0.2.d.f.ip6.arpa", "0.".repeat(18));
+        // The types are URI, HTTPS, A and PTR.
+        for (name, record_type, is_forwarded) in [
+            ("_kerberos.app.corp.example", 256u16, false),
+            ("_8443._https.app.corp.example", 65, false),
+            ("_kerberos.app.corp.example", 1, false),
+            ("_kerberos.www.corp.example", 256, true),
+            ("9.0.20.10.in-addr.arpa", 12, false),
+            ("9.7.20.10.in-addr.arpa", 12, true),
+            (&ipv6_name(0), 12, false),
+            (&ipv6_name(1), 12, true),
+        ] {
+            let labels = name.split('.').flat_map(|label| [label.len() as u8].into_iter().chain(label.bytes()));
+            let (labels, mut reply) = (Vec::from_iter(labels), [0; 512]);
+            let header = b"\0\x07\x01\0\0\x01\0\0\0\0\0\0";
+            socket.send(&[header, &labels[..], &[0], &record_type.to_be_bytes(), &[0, 1]].concat()).unwrap();
+            socket.recv(&mut reply).unwrap();
+            let result = (queries.lock().unwrap().contains(&labels), reply[7]);
+            assert_eq!(result, (is_forwarded, 0), "{name}, has_resolved: {has_resolved}");
+        }
     }
 }

@@ -213,6 +213,40 @@ fn resolved_that_reads_resolv_conf_gets_no_query_back() {
     assert_eq!(resolve_name(&client, "www.example"), Some([192, 0, 12, 7].into()));
 }
 
+#[test]
+fn systemd_resolved_caches_no_forwarded_answer_beyond_a_new_service_or_a_move() {
+    require_lab!();
+    let (deployment, client) = start_site();
+    let run_script = |script: &str| read_output(client.host.command("sh").args(["-ec", script]));
+    let (socket, last_byte) =
+        (client.host.run(|| std::net::UdpSocket::bind("127.0.0.1:53").unwrap()), Arc::new(Mutex::new(1)));
+    let answer = last_byte.clone();
+    // Its addresses have a TTL of 18 hours.
+    thread::spawn(move || {
+        let mut query = [0; 512];
+        while let Ok((_, peer)) = socket.recv_from(&mut query) {
+            let end = 17 + query[12..].iter().position(|&byte| byte == 0).unwrap();
+            let record = [0xc0, 12, 0, 1, 0, 1, 0, 1, 0, 0, 0, 4, 192, 0, 2, *answer.lock().unwrap()];
+            let count = u8::from(query[end - 3] == 1);
+            let header = [0x81, 0x80, 0, 1, 0, count, 0, 0, 0, 0];
+            _ = socket
+                .send_to(&[&query[..2], &header, &query[12..end], &record[..16 * usize::from(count)]].concat(), peer);
+        }
+    });
+    let _bus = prepare_resolved(&client);
+    run_script("sed -i s/Cache=no/Cache=yes/ /run/systemd/resolved.conf.d/lab.conf");
+    let (_resolved, _helper) = (start_resolved(&client), start_helper(&client));
+    for name in ["db.corp.example", "www.corp.example"] {
+        assert_eq!(resolve_name(&client, name), Some([192, 0, 2, 1].into()));
+    }
+    add_services(&deployment, "[[service]]\nname = 'db'\nsite = 'site'\nport = 1\nhosts = ['db.corp.example']\n");
+    wait_until("the new name is captured", || is_synthetic(resolve_name(&client, "db.corp.example")));
+    assert_eq!(resolve_name(&client, "www.corp.example"), Some([192, 0, 2, 1].into()));
+    *last_byte.lock().unwrap() = 2;
+    run_script("ip route add 172.31.0.0/16 via 172.30.0.1 dev wan onlink");
+    wait_until("the new network answers", || resolve_name(&client, "www.corp.example") == Some([192, 0, 2, 2].into()));
+}
+
 mod known_issues {
     use super::*;
 
