@@ -26,6 +26,9 @@ use crate::{
     targets::Targets,
 };
 
+/// A takeover or an outage makes every session ready at once. Links are served after this much of that work.
+const MAX_SESSION_SERVICE_TIME: Duration = Duration::from_millis(10);
+
 pub(super) struct ConnectorWorker {
     node: Connector,
     driver: LinkDriver,
@@ -79,8 +82,15 @@ impl ConnectorWorker {
     }
 
     fn serve_ready_sessions(&mut self) {
+        let mut deadline = None;
         while let Some(handle) = self.node.poll_session() {
             self.serve_session(handle, false);
+            if self.node.has_ready_sessions() {
+                let now = self.context.clock.now();
+                if now >= *deadline.get_or_insert(now + MAX_SESSION_SERVICE_TIME) {
+                    break;
+                }
+            }
         }
     }
 
@@ -157,7 +167,7 @@ impl SessionSockets {
     ) {
         let Some(report) = session.engine().describe_stream(now, key) else { return };
         let StreamReport { service, destination, .. } = *report;
-        match targets.create_connect(now, &service, destination.as_ref(), session.create_address_policy(key)) {
+        match targets.create_connect(&service, destination.as_ref(), session.create_address_policy(key)) {
             Ok((mut future, addresses)) => {
                 if let Some(delay) = delay {
                     future = Box::pin(tokio::time::sleep(delay).then(|()| future));
@@ -181,7 +191,7 @@ impl SessionSockets {
             Err(error) if let delay @ Some(_) = targets.find_retry_delay(&error) => {
                 return self.start_connect(session, now, targets, (key, thread_index), delay);
             }
-            Err(error) => return session.refuse_stream(now, key, targets.record_failure(now, service, &error)),
+            Err(error) => return session.refuse_stream(now, key, targets.record_failure(service, &error)),
         };
         attachment.socket.visit_socket(|_| targets.record_health(&service, true));
         attachment.socket.get_addresses().inspect(|it| targets.watch_address(now, session, key, it.peer));

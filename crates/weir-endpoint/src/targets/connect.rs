@@ -18,7 +18,7 @@ use weir_directory::TargetAddress;
 use weir_proto::connector::AddressPolicy;
 use weir_transport::{Address, Resolver, local_socket, platform};
 
-use super::{AllowedNetwork, Target, is_refusal};
+use super::{AllowedNetwork, PortShortages, Target, is_refusal};
 use crate::{events::Addresses, flow::open_service_socket, pump::ApplicationSocket};
 
 /// The connection attempt delay of RFC 8305.
@@ -31,8 +31,12 @@ pub enum ConnectError {
     /// Says nothing about the service.
     #[error("this host has no free descriptor or memory: {0}")]
     Shortage(io::Error),
-    #[error("this host has no free local port towards {0}")]
-    NoPort(SocketAddr),
+    #[error("this host has no free local port towards {address}")]
+    NoPort {
+        address: SocketAddr,
+        /// The result is that of a recent connect, from [`PortShortages`].
+        is_cached: bool,
+    },
     #[error("connector.allowed_networks does not allow the address {0}")]
     NotAllowed(IpAddr),
     #[error("the address {0} belongs to a service that the policy denies to this client")]
@@ -74,13 +78,19 @@ pub struct TargetDialer {
     /// `None` allows every address.
     networks: Option<Arc<[AllowedNetwork]>>,
     resolver: Arc<Resolver>,
+    port_shortages: Arc<PortShortages>,
     /// The address that answered last is tried first, so that a silent one delays no later stream.
     preferred_address: Mutex<Option<IpAddr>>,
 }
 
 impl TargetDialer {
-    pub fn new(target: Target, networks: Option<Arc<[AllowedNetwork]>>, resolver: Arc<Resolver>) -> Self {
-        Self { target, networks, resolver, preferred_address: Mutex::default() }
+    pub fn new(
+        target: Target,
+        networks: Option<Arc<[AllowedNetwork]>>,
+        resolver: Arc<Resolver>,
+        port_shortages: Arc<PortShortages>,
+    ) -> Self {
+        Self { target, networks, resolver, port_shortages, preferred_address: Mutex::default() }
     }
 
     /// Without `policy`, every allowed address is dialed.
@@ -91,7 +101,8 @@ impl TargetDialer {
         purpose: Purpose<'_>,
     ) -> Result<ServiceSocket, ConnectError> {
         let connect = async {
-            let socket = race_addresses(self.resolve_target(target, policy).await?, purpose).await?;
+            let socket =
+                race_addresses(self.resolve_target(target, policy).await?, purpose, &self.port_shortages).await?;
             *self.preferred_address.lock() = Some(socket.address.ip());
             Ok(socket)
         };
@@ -147,11 +158,15 @@ impl TargetDialer {
     }
 }
 
-async fn race_addresses(addresses: Vec<SocketAddr>, purpose: Purpose<'_>) -> Result<ServiceSocket, ConnectError> {
+async fn race_addresses(
+    addresses: Vec<SocketAddr>,
+    purpose: Purpose<'_>,
+    port_shortages: &PortShortages,
+) -> Result<ServiceSocket, ConnectError> {
     let (mut addresses, mut attempts, mut failure) = (addresses.into_iter(), FuturesUnordered::new(), None);
     let started_at = Instant::now();
     loop {
-        attempts.extend(addresses.next().map(|address| connect_to_address(address, purpose)));
+        attempts.extend(addresses.next().map(|address| connect_to_address(address, purpose, port_shortages)));
         let result = tokio::select! {
             biased;
             result = attempts.next() => result,
@@ -160,7 +175,7 @@ async fn race_addresses(addresses: Vec<SocketAddr>, purpose: Purpose<'_>) -> Res
         match result {
             Some(Ok(winner)) => return Ok(winner),
             // After a shortage, the service may be up at the address that could not be tried.
-            Some(Err(_)) if matches!(failure, Some(ConnectError::Shortage(_) | ConnectError::NoPort(_))) => {}
+            Some(Err(_)) if matches!(failure, Some(ConnectError::Shortage(_) | ConnectError::NoPort { .. })) => {}
             // An address without a route fails at once, and must not hide that the host has answered at another.
             Some(Err(ConnectError::Service(_)))
                 if started_at.elapsed() < MAX_REFUSAL_DELAY
@@ -171,7 +186,14 @@ async fn race_addresses(addresses: Vec<SocketAddr>, purpose: Purpose<'_>) -> Res
     }
 }
 
-async fn connect_to_address(address: SocketAddr, purpose: Purpose<'_>) -> Result<ServiceSocket, ConnectError> {
+async fn connect_to_address(
+    address: SocketAddr,
+    purpose: Purpose<'_>,
+    port_shortages: &PortShortages,
+) -> Result<ServiceSocket, ConnectError> {
+    if port_shortages.contains(address) {
+        return Err(ConnectError::NoPort { address, is_cached: true });
+    }
     let socket = create_nonblocking_socket(address)?;
     let holder_count = if let Purpose::Stream(stream_count, _) = purpose { stream_count } else { usize::MAX };
     if local_socket::is_descriptor_reserved(SockRef::from(&socket), holder_count) {
@@ -188,7 +210,10 @@ async fn connect_to_address(address: SocketAddr, purpose: Purpose<'_>) -> Result
     // An older kernel lacks the option, and connects all the same.
     let _ = platform::use_all_local_ports(SockRef::from(&socket));
     complete_handshake(socket, address, purpose).await.map_err(|error| match error.kind() {
-        io::ErrorKind::AddrNotAvailable if !lacks_source_address(address) => ConnectError::NoPort(address),
+        io::ErrorKind::AddrNotAvailable if !lacks_source_address(address) => {
+            port_shortages.insert(address);
+            ConnectError::NoPort { address, is_cached: false }
+        }
         _ => error.into(),
     })
 }
@@ -243,7 +268,11 @@ mod tests {
         // A connect to the loopback network's broadcast address fails with `ENETUNREACH`.
         let (refusing, unreachable) = (closed.local_addr().unwrap(), ([127, 255, 255, 255], 9).into());
         for addresses in [[refusing, unreachable], [unreachable, refusing]] {
-            let error = race_addresses(addresses.into(), Purpose::Stream(0, &Mutex::default())).await.err().unwrap();
+            let error =
+                race_addresses(addresses.into(), Purpose::Stream(0, &Mutex::default()), &PortShortages::default())
+                    .await
+                    .err()
+                    .unwrap();
             assert!(matches!(&error, ConnectError::Service(error) if is_refusal(error)), "{addresses:?}: {error}");
         }
     }

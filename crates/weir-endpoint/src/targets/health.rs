@@ -39,7 +39,7 @@ impl HealthMonitor {
                     let permit = permits.acquire().await;
                     let interval = sleep(dialer.target.health_check_interval.unwrap_or(DEFAULT_INTERVAL));
                     match dialer.connect(&address, None, Purpose::Probe).await.map(drop) {
-                        Err(ConnectError::Shortage(_) | ConnectError::NoPort(_)) => {}
+                        Err(ConnectError::Shortage(_) | ConnectError::NoPort { .. }) => {}
                         result => {
                             let error = result.as_ref().err().map(ToString::to_string);
                             if let Some(error) = error.as_ref().filter(|_| error != logged_error) {
@@ -88,7 +88,7 @@ mod tests {
             let address = target.parse_address().unwrap();
             (
                 name.parse().unwrap(),
-                Arc::new(TargetDialer::new(target, None, Resolver::new(Answer::query_system))),
+                Arc::new(TargetDialer::new(target, None, Resolver::new(Answer::query_system), Arc::default())),
                 address,
             )
         });

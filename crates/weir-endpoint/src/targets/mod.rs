@@ -4,6 +4,7 @@ mod connect;
 mod health;
 mod lookup;
 mod networks;
+mod port_shortages;
 mod records;
 mod requested_names;
 mod system_resolver;
@@ -32,6 +33,7 @@ use self::{
     connect::{Purpose, ServiceSocket, TargetDialer},
     health::HealthMonitor,
     lookup::TargetLookup,
+    port_shortages::{PORT_RETRY_INTERVAL, PortShortages},
     records::RecordResponse,
     requested_names::RequestedNames,
 };
@@ -39,9 +41,6 @@ use crate::{
     BackgroundRuntime,
     pump::{ApplicationSocket, Attachment, AttemptAddresses, ConnectFuture, Owner},
 };
-
-/// With no local port left, each `connect` searches them all, which takes milliseconds. It is tried this often.
-const PORT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 /// What a connector's own file says about a service.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -90,6 +89,7 @@ pub(crate) struct Targets {
     sources: Mutex<(TargetSettings, BTreeMap<Name, Service>)>,
     resolver: Arc<Resolver>,
     requested_names: RequestedNames,
+    port_shortages: Arc<PortShortages>,
     /// The services that have been reported as having no target.
     unconfigured_services: Mutex<BTreeSet<Name>>,
     /// For probes.
@@ -99,8 +99,6 @@ pub(crate) struct Targets {
 /// What a reload or a new topology replaces.
 struct TargetTable {
     services: BTreeMap<Name, ServiceTarget>,
-    /// When each service that had no local port left may be dialed again.
-    port_retry_times: BTreeMap<Name, Instant>,
     monitor: HealthMonitor,
 }
 
@@ -126,7 +124,7 @@ impl TargetTable {
         let probes = services
             .iter()
             .filter_map(|(name, it)| Some((name.clone(), it.dialer.clone(), it.probed_address.clone()?)));
-        Self { monitor: HealthMonitor::start(runtime.handle(), probes), services, port_retry_times: BTreeMap::new() }
+        Self { monitor: HealthMonitor::start(runtime.handle(), probes), services }
     }
 }
 
@@ -141,9 +139,18 @@ impl Targets {
         let runtime = BackgroundRuntime::start("targets")?;
         let (lookup, table) = (TargetLookup::default(), RwLock::new(TargetTable::new(&runtime, BTreeMap::new())));
         let resolver = Resolver::with_interim_answers(move |name, set_answer| lookup.look_up_name(name, set_answer));
-        let (requested_names, sources, unconfigured_services) =
-            (RequestedNames::new(), Mutex::default(), Mutex::default());
-        Ok(Self { connector, table, sources, resolver, requested_names, unconfigured_services, runtime })
+        let (requested_names, port_shortages, sources, unconfigured_services) =
+            (RequestedNames::new(), Arc::default(), Mutex::default(), Mutex::default());
+        Ok(Self {
+            connector,
+            table,
+            sources,
+            resolver,
+            requested_names,
+            port_shortages,
+            unconfigured_services,
+            runtime,
+        })
     }
 
     pub fn set_settings(&self, settings: TargetSettings) {
@@ -181,7 +188,7 @@ impl Targets {
                 target.limits.max_pending_connects = target.limits.max_streams;
             }
             let resolver = if has_single_host { &self.resolver } else { &self.requested_names.resolver };
-            let dialer = Arc::new(TargetDialer::new(target, networks, resolver.clone()));
+            let dialer = Arc::new(TargetDialer::new(target, networks, resolver.clone(), self.port_shortages.clone()));
             let is_probed = has_single_host && entry.has_port(Protocol::Tcp, entry.port);
             let probed_address = entry.select_address(name, address.as_ref(), None).filter(|_| is_probed);
             Some((name.clone(), ServiceTarget { entry: entry.clone(), address, dialer, probed_address }))
@@ -211,7 +218,6 @@ impl Targets {
     /// Returns the reason if the stream must be refused.
     pub fn create_connect(
         &self,
-        now: Instant,
         service: &Name,
         destination: Option<&Destination>,
         policy: Option<AddressPolicy>,
@@ -238,9 +244,6 @@ impl Targets {
         let (address, dialer) = (entry.select_address(service, address.as_ref(), destination), dialer.clone());
         let is_own_name = destination.is_none_or(|it| it.to_service_name().as_ref() == Some(service));
         let address = address.ok_or(if is_own_name { Reason::ServiceNotConfigured } else { Reason::UnknownService })?;
-        if table.port_retry_times.get(service).is_some_and(|&retry_at| now < retry_at) {
-            return Err(Reason::ServiceLimit);
-        }
         let (stream_count, addresses) = (self.connector.count_open_streams(), AttemptAddresses::default());
         if let Some(source_port) = destination.filter(|it| it.protocol == Protocol::Udp).map(|it| it.source_port) {
             let open_flow = async move {
@@ -272,15 +275,19 @@ impl Targets {
     pub fn find_retry_delay(&self, error: &ConnectError) -> Option<Duration> {
         let address = match error {
             ConnectError::Shortage(_) => None,
-            ConnectError::NoPort(address) => Some(*address),
+            ConnectError::NoPort { address, .. } => Some(*address),
             _ => return None,
         };
-        self.connector.release_parked_socket(address).then_some(PORT_RETRY_INTERVAL)
+        self.connector.release_parked_socket(address).then_some(())?;
+        address.inspect(|&address| self.port_shortages.remove(address));
+        Some(PORT_RETRY_INTERVAL)
     }
 
     /// Returns the reason with which to refuse the stream.
-    pub fn record_failure(&self, now: Instant, service: Name, error: &ConnectError) -> Reason {
-        tracing::warn!(event = "service_connect_failed", %service, %error);
+    pub fn record_failure(&self, service: Name, error: &ConnectError) -> Reason {
+        if !matches!(error, ConnectError::NoPort { is_cached: true, .. }) {
+            tracing::warn!(event = "service_connect_failed", %service, %error);
+        }
         match error {
             ConnectError::Service(error) => {
                 if is_refusal(error) {
@@ -290,10 +297,8 @@ impl Targets {
                 }
                 self.record_health(&service, false);
             }
-            ConnectError::NoPort(_) => {
-                self.table.write().port_retry_times.insert(service, now + PORT_RETRY_INTERVAL);
-            }
-            ConnectError::Shortage(_)
+            ConnectError::NoPort { .. }
+            | ConnectError::Shortage(_)
             | ConnectError::NotAllowed(_)
             | ConnectError::Excluded(_)
             | ConnectError::Lookup(_) => {}
@@ -302,7 +307,7 @@ impl Targets {
             ConnectError::Service(error) if error.kind() == io::ErrorKind::TimedOut => Reason::Timeout,
             ConnectError::Service(_) | ConnectError::Lookup(_) => Reason::ServiceDown,
             ConnectError::NotAllowed(_) | ConnectError::Excluded(_) => Reason::AddressNotAllowed,
-            ConnectError::NoPort(_) | ConnectError::Shortage(_) => Reason::ServiceLimit,
+            ConnectError::NoPort { .. } | ConnectError::Shortage(_) => Reason::ServiceLimit,
         }
     }
 

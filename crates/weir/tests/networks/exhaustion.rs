@@ -164,6 +164,29 @@ fn connector_uses_every_local_port_and_then_refuses_new_streams_only() {
     assert_echo(&mut wait_for_value("a new stream opens", open_stream), b"after the exhaustion");
 }
 
+/// Each search blocks a worker for milliseconds with the default range, and is logged.
+#[test]
+fn services_at_one_address_share_a_failed_search_for_a_local_port() {
+    require_lab!();
+    let names: Vec<&str> = (0..20).map(|index| &*format!("service-{index}").leak()).collect();
+    let services = Vec::from_iter(names.iter().chain(&["echo"]).map(|&name| (name, ECHO_PORT))).leak();
+    let deployment = Deployment::start(DeploymentOptions { relay_count: 3, services, ..Default::default() });
+    deployment.connector.host.run(|| _ = EchoService::start_on_port(ECHO_PORT));
+    let client = deployment.start_client("laptop");
+    names.iter().for_each(|name| drop(client.open_stream(name, ECHO_PORT).unwrap()));
+    deployment.connector.host.set_sysctl("net.ipv4.ip_local_port_range", "20000 20007").unwrap();
+    let started_at = std::time::Instant::now();
+    let _streams: Vec<_> = std::iter::from_fn(|| client.open_stream("echo", ECHO_PORT).ok()).take(16).collect();
+    for name in names.iter().cycle().take(200) {
+        _ = client.open_stream(name, ECHO_PORT);
+    }
+    deployment.connector.wait_for_events("stream_refused", 190);
+    let search_count = deployment.connector.read_events("service_connect_failed").len() as u128;
+    // Two workers can search at once.
+    let max_count = 2 * (started_at.elapsed().as_millis() / 100 + 1);
+    assert!(search_count <= max_count, "search_count is {search_count}, above {max_count}");
+}
+
 #[test]
 fn client_without_descriptors_keeps_its_streams() {
     require_lab!();
