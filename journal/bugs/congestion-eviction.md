@@ -7,14 +7,21 @@ Status: fixed
 **Cause.** Full queues silenced online clients for over 4.5 s, so their sessions were parked. Two connectors had streams on 3/4 of their descriptors, and each new open
 evicted a parked session. So the overload replaced old streams with new ones, where it should have refused the new ones.
 
-**Fix.** For 4.5 s after a session has returned from an outage of under 30 s, no session that failed within 30 s is evicted. Returns are the connector's own evidence
-that silent clients are alive. A fixed minimum age would also delay the eviction of a killed client on a quiet network.
+**Fix.** Streams that return from an outage of under 30 s are the connector's own evidence that silent clients are alive. For 4.5 s after a return, no session that failed within 30 s is evicted,
+unless those have over 8 times as many streams as have lately returned. A service's `max_streams` applies the same rule to that service's streams alone.
 
-**Failed first.** It also applied to `max_streams`. A model tester showed that three sleeping laptops of another service then kept a live client out for 32 s instead of 4.6.
-It now covers only the connector's memory, descriptors and ports.
+In the overload's records, a connector had at most 1.6 parked streams for each recent return. One laptop that wakes every 3 s spares about 20.
 
-**Cost.** At those limits, a killed client's streams can keep new ones out for 30 s instead of 4.5.
+| Option | Result |
+|---|---|
+| A fixed minimum age | Not built. It would delay the eviction of a killed client on a quiet network |
+| Any return spares all sessions, at all limits | A model tester showed that three sleeping laptops of another service then kept a live client out for 32 s instead of 4.6 |
+| The same without `max_streams` | That limit still evicted online clients after 4.5 s, and one laptop still held the other limits for 30 s |
+| **Returns spare in proportion, and by service** | Chosen |
 
-**What remains.** A client that is silent for longer, or one of a service at `max_streams`, still loses its streams to new ones. The overload has not been run again with the fix.
+**Cost.** While about as many streams return as are parked, an absent client's streams can keep new ones out for 30 s instead of 4.5.
 
-**Test.** `failure::parking::new_streams_evict_no_client_of_a_congested_network_but_one_that_stays_away` in the simulator. Without the fix it evicts a client that pauses, and keeps the dead one.
+**What cannot be fixed.** A client that is silent for over 30 s, or alone, looks like one that sleeps. It loses its streams to new ones at a limit. The overload has not been run again on a cluster.
+
+**Tests.** `failure::parking::new_streams_evict_no_client_of_a_congested_network_but_one_that_stays_away` and `a_few_returns_keep_no_new_stream_out_for_an_absent_client` in the simulator, and
+`only_a_services_own_returns_spare_its_sessions_at_its_limit` in `weir-proto`.

@@ -120,6 +120,14 @@ impl ConnectorSession {
             .insert(key, ParkedSession { address, identity, services, peer_addresses, stream_count, reserved_bytes });
     }
 
+    /// Counts the session's return, if its outage from `failed_at` has ended.
+    pub(super) fn record_return(&self, now: Instant, failed_at: Instant, reason: Reason) {
+        let Some(session) = self.engine.sessions.get(self.key).filter(|it| it.outage().is_none()) else { return };
+        let is_connector_side = matches!(reason, Reason::ConnectorRestarting | Reason::ConnectorLinkLost);
+        let streams = session.streams.values().map(|&key| &self.engine.streams[key]).filter(|it| it.is_live());
+        self.shared.parking.lock().record_return(now, failed_at, is_connector_side, streams.map(|it| &it.service));
+    }
+
     fn count_live_streams(&self, session: &Session) -> usize {
         session.streams.values().filter(|&&key| self.engine.streams[key].is_live()).count()
     }

@@ -7,8 +7,10 @@
 //! An outage on the connector's side, such as an upgrade, says nothing about a client. None of the sessions that it has
 //! interrupted gives way until they have had time to return, and for as long as some of them still do.
 //!
-//! Nor does a short silence while other sessions return from theirs. That is congestion, and an eviction would trade an
-//! online client's streams for a new one. Returns say little about one service or identity, so their limits ignore this.
+//! Nor does a short silence while other sessions [return](returns) from theirs. That is congestion, and an eviction would
+//! trade an online client's streams for a new one. A service's limit counts only the returns of that service's streams.
+
+mod returns;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -20,6 +22,7 @@ use std::{
 
 use weir_directory::Name;
 
+use self::returns::{MAX_CONGESTION_OUTAGE, RecentReturns};
 use super::inbox::{Message, SessionAddress};
 use crate::{Instant, budget::Budget, endpoint::timeouts::RESUME_TIMEOUT, wire::Reason};
 
@@ -29,8 +32,6 @@ const IDENTITY_SHARE_DIVISOR: usize = 8;
 const ADMISSION_SIZE: usize = 32 << 10;
 /// From the end of the connector's outage, for its clients to notice that and to resume.
 const RETURN_TIMEOUT: Duration = RESUME_TIMEOUT.saturating_mul(2);
-/// A longer outage of a client is not put down to congestion.
-const MAX_CONGESTION_OUTAGE: Duration = Duration::from_secs(30);
 
 /// The time of the failure and the session's number, so that the oldest sorts first.
 pub(super) type ParkingKey = (Instant, u64);
@@ -53,6 +54,12 @@ pub(super) struct ParkedSession {
     pub peer_addresses: Vec<SocketAddr>,
     pub stream_count: usize,
     pub reserved_bytes: usize,
+}
+
+impl ParkedSession {
+    fn count_service_streams(&self, service: &Name) -> usize {
+        self.services.iter().find(|(name, _)| name == service).map_or(0, |it| it.1)
+    }
 }
 
 #[derive(Default)]
@@ -80,8 +87,9 @@ pub(super) struct Parking {
     /// At most `2 * IDENTITY_SHARE_DIVISOR` identities exceed their share.
     large_identities: BTreeSet<Name>,
     exemption: Option<Exemption>,
-    /// When a session last returned from a short outage on its own side, unless `RESUME_TIMEOUT` has passed since.
-    short_outage_ended_at: Option<Instant>,
+    /// From short outages that were not on the connector's side.
+    returns: Option<RecentReturns>,
+    returns_by_service: BTreeMap<Name, RecentReturns>,
     /// The streams of recently evicted sessions whose sockets no failed connect has claimed.
     released_count: usize,
     /// The value of `evicted_session_count` at the last tick.
@@ -104,7 +112,8 @@ impl Parking {
             by_service,
             large_identities,
             exemption,
-            short_outage_ended_at: None,
+            returns: None,
+            returns_by_service: BTreeMap::new(),
             released_count,
             previous_evicted_count,
             statistics,
@@ -144,11 +153,20 @@ impl Parking {
         exemption.ends_at = exemption.ends_at.max(ends_at);
     }
 
-    /// A session has returned from an outage that began at `failed_at`.
-    pub fn record_return(&mut self, now: Instant, failed_at: Instant, is_connector_side: bool) {
+    /// A session has returned from an outage that began at `failed_at`. `services` has the service of each stream.
+    pub fn record_return<'a>(
+        &mut self,
+        now: Instant,
+        failed_at: Instant,
+        is_connector_side: bool,
+        services: impl Iterator<Item = &'a Name>,
+    ) {
         if !is_connector_side {
             if now - failed_at < MAX_CONGESTION_OUTAGE {
-                self.short_outage_ended_at = Some(now);
+                for service in services {
+                    self.returns.get_or_insert_default().record_return(now);
+                    self.returns_by_service.entry(service.clone()).or_default().record_return(now);
+                }
             }
         } else if let Some(exemption) = self.exemption.as_mut().filter(|it| it.failure_times.contains(&failed_at)) {
             exemption.ends_at = exemption.ends_at.max(now + RESUME_TIMEOUT);
@@ -162,7 +180,8 @@ impl Parking {
 
     pub fn run_tick(&mut self, now: Instant) {
         self.exemption.take_if(|exemption| now >= exemption.ends_at);
-        self.short_outage_ended_at.take_if(|time| now - *time >= RESUME_TIMEOUT);
+        self.returns.take_if(|returns| !returns.run_tick(now));
+        self.returns_by_service.retain(|_, returns| returns.run_tick(now));
         self.enforce_memory_quota();
         let evicted_count = self.statistics.evicted_session_count;
         if std::mem::replace(&mut self.previous_evicted_count, evicted_count) == evicted_count
@@ -188,7 +207,18 @@ impl Parking {
 
     /// Sessions that have failed since this time may only be congested.
     fn get_evictable_end(&self) -> Instant {
-        self.short_outage_ended_at.map_or(Instant::NEVER, |time| time - MAX_CONGESTION_OUTAGE)
+        let list_stream_counts = |since| self.sessions.range((since, 0)..).map(|(_, session)| session.stream_count);
+        self.returns.as_ref().map_or(Instant::NEVER, |returns| returns.get_evictable_end(list_stream_counts))
+    }
+
+    /// The same for the limit of `service`.
+    fn get_service_evictable_end(&self, service: &Name) -> Instant {
+        let Some((returns, keys)) = self.returns_by_service.get(service).zip(self.by_service.get(service)) else {
+            return Instant::NEVER;
+        };
+        returns.get_evictable_end(|since| {
+            keys.range((since, 0)..).map(|key| self.sessions[key].count_service_streams(service))
+        })
     }
 
     fn list_evictable_sessions(&self) -> impl Iterator<Item = (&ParkingKey, &ParkedSession)> {
@@ -256,16 +286,18 @@ impl Parking {
         (service, service_excess): (&Name, Option<usize>),
         (identity, identity_excess): (&Name, Option<usize>),
     ) -> Result<(), Reason> {
-        let count_streams =
-            |it: &ParkedSession| it.services.iter().find(|(name, _)| name == service).map_or(0, |it| it.1);
+        let count_streams = |it: &ParkedSession| it.count_service_streams(service);
         let count_own_streams = |it: &ParkedSession| if it.identity == *identity { it.stream_count } else { 0 };
         let mut keys = BTreeSet::new();
         if let Some(count) = identity_excess {
-            let candidates = self.by_identity.get(identity).map(|usage| &usage.keys);
+            let candidates =
+                self.by_identity.get(identity).into_iter().flat_map(|it| self.list_evictable_keys(&it.keys));
             self.select_sessions(&mut keys, candidates, count, count_own_streams).ok_or(Reason::IdentityLimit)?;
         }
         if let Some(count) = service_excess {
-            let candidates = self.by_service.get(service);
+            let end = self.get_service_evictable_end(service);
+            let candidates = self.by_service.get(service).into_iter().flat_map(|keys| self.list_evictable_keys(keys));
+            let candidates = candidates.take_while(|key| key.0 < end);
             self.select_sessions(&mut keys, candidates, count, count_streams).ok_or(Reason::ServiceLimit)?;
         }
         keys.into_iter().for_each(|key| _ = self.evict_session(Some(key)));
@@ -274,16 +306,15 @@ impl Parking {
 
     /// Adds the oldest of `candidates` to `keys`, until those and the evicted sessions have more than `excess_count`
     /// streams. Returns `None` if all of them have too few.
-    fn select_sessions(
+    fn select_sessions<'a>(
         &self,
         keys: &mut BTreeSet<ParkingKey>,
-        candidates: Option<&BTreeSet<ParkingKey>>,
+        mut candidates: impl Iterator<Item = &'a ParkingKey>,
         excess_count: usize,
         count_streams: impl Fn(&ParkedSession) -> usize,
     ) -> Option<()> {
         let selected_count: usize = keys.iter().map(|key| count_streams(&self.sessions[key])).sum();
         let mut freed_count = self.count_evicted(&count_streams) + selected_count;
-        let mut candidates = candidates.into_iter().flat_map(|keys| self.list_evictable_keys(keys));
         while freed_count <= excess_count {
             let key = *candidates.next()?;
             let stream_count = count_streams(&self.sessions[&key]);
@@ -331,5 +362,30 @@ impl Parking {
         session.address.get_inbox().post_message(Message::Evict(session.address.session.clone()));
         self.evicted.insert(key, session);
         true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Weak;
+
+    use super::*;
+    use crate::connector::inbox::Inbox;
+
+    #[test]
+    fn only_a_services_own_returns_spare_its_sessions_at_its_limit() {
+        let [full, other, identity] = ["full", "other", "laptop"].map(|name| name.parse::<Name>().unwrap());
+        for (returning, expected) in [(&other, Ok(())), (&full, Err(Reason::ServiceLimit))] {
+            let mut parking = Parking::new(Budget::new(1 << 30), usize::MAX);
+            let inboxes = Arc::new([Inbox::default()]);
+            let address = Arc::new(SessionAddress { session: Weak::new(), worker_index: 0.into(), inboxes });
+            let (identity, services, peer_addresses) = (identity.clone(), vec![(full.clone(), 2)], Vec::new());
+            let session =
+                ParkedSession { address, identity, services, peer_addresses, stream_count: 2, reserved_bytes: 0 };
+            let failed_at = Instant::ZERO + Duration::from_secs(100);
+            parking.insert((failed_at, 1), session);
+            parking.record_return(failed_at + 2 * RESUME_TIMEOUT, failed_at, false, std::iter::once(returning));
+            assert_eq!(parking.evict_for_limits((&full, Some(0)), (&other, None)), expected);
+        }
     }
 }

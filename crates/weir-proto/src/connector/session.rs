@@ -180,12 +180,9 @@ impl ConnectorSession {
         cells: &mut [Payload],
     ) -> Result<(), Reason> {
         let mut run = self.engine.start_run(links, key, lane, cells)?;
+        let outage =
+            self.engine.sessions.get(self.key).and_then(|it| it.outage()).map(|it| (it.failed_at, it.cause.reason));
         while let Some(body) = self.engine.read_body(key, &mut run)? {
-            if let Some(outage) = self.engine.sessions[self.key].outage() {
-                let is_connector_side =
-                    matches!(outage.cause.reason, Reason::ConnectorRestarting | Reason::ConnectorLinkLost);
-                self.shared.parking.lock().record_return(now, outage.failed_at, is_connector_side);
-            }
             if self.engine.circuits[key].session.is_none() {
                 self.join_circuit(now, key)?;
                 if self.shared.is_draining() {
@@ -208,6 +205,7 @@ impl ConnectorSession {
                 }
             }
         }
+        outage.inspect(|&(failed_at, reason)| self.record_return(now, failed_at, reason));
         Ok(())
     }
 

@@ -328,7 +328,6 @@ fn sessions_that_return_in_turn_from_an_upgrade_or_a_sites_outage_are_not_evicte
 }
 
 /// Clients are silent for 8 s in turn, as behind a full queue, and another one opens a stream every second.
-/// A service's own limit must admit those streams all the same.
 #[test]
 fn new_streams_evict_no_client_of_a_congested_network_but_one_that_stays_away() -> TestResult {
     for is_service_limited in [false, true] {
@@ -360,11 +359,41 @@ fn new_streams_evict_no_client_of_a_congested_network_but_one_that_stays_away() 
             simulation.run_for(seconds(1))?;
         }
         let evicted = handles.iter().map(|it| it.iter().any(|&handle| is_evicted(&simulation, handle)));
+        assert_eq!(evicted.collect::<Vec<_>>(), [false, false, false, false, false, true], "{is_service_limited}");
+        assert!(downloads[45..].iter().all(|&handle| simulation.get_stream(handle).is_complete()));
+    }
+    Ok(())
+}
+
+/// Three laptops with a stream each sleep for 6 s in turn, and a client that holds the rest of a limit is cut off.
+#[test]
+fn a_few_returns_keep_no_new_stream_out_for_an_absent_client() -> TestResult {
+    for is_service_limited in [false, true] {
+        let mut topology = create_network(5);
         if is_service_limited {
-            assert!(downloads[10..].iter().all(|&handle| simulation.get_stream(handle).is_complete()));
+            let limits = ServiceLimits { max_streams: 60, ..ServiceLimits::default() };
+            topology.connector_config.services.insert(get_service_name(0), limits);
         } else {
-            assert_eq!(evicted.collect::<Vec<_>>(), [false, false, false, false, false, true]);
+            topology.connector_config.descriptor_limit = 120;
         }
+        let (mut simulation, clients) = start_network(topology)?;
+        let absent = add_sessions(&mut simulation, clients[3], 57, seconds(300));
+        let plan = |client| StreamPlan::keystrokes(client, 0, millis(500), 1000);
+        let laptops: Vec<_> = clients[..3].iter().map(|&it| simulation.add_stream(plan(it))).collect();
+        simulation.run_for(seconds(5))?;
+        for step in 0..8 {
+            if step == 4 {
+                simulation.inject_fault(Fault::Cut(clients[3], Direction::Both))?;
+            }
+            simulation.inject_fault(Fault::Pause(clients[step % 3]))?;
+            simulation.inject_fault(Fault::Recover(clients[(step + 1) % 3]))?;
+            simulation.run_for(seconds(3))?;
+        }
+        let handle = simulation.add_stream(StreamPlan::download(clients[4], 0, 100));
+        simulation.run_for(seconds(1))?;
+        assert!(simulation.get_stream(handle).is_complete(), "{is_service_limited}");
+        assert!(absent.iter().any(|&it| is_evicted(&simulation, it)));
+        assert!(!laptops.iter().any(|&it| is_evicted(&simulation, it)));
     }
     Ok(())
 }
