@@ -12,10 +12,12 @@ credit see the smaller budget. [socket-memory.md](../socket-memory.md) has the o
 **The repair queue.** A lossy link kept up to 48 KiB of copies that nothing counted. Each copy is now reserved, or else not kept, in which case TCP alone repairs the record.
 `link::bulk::repair::tests` fills a hundred queues against one budget, and the simulator's conservation check includes them.
 
-Bulk connections are not charged. A reservation at their admission would refuse them whenever credit holds half of the pool, and put those links' transfers ahead of their
-keystrokes. It was not built. The protocol allows 15 for each link, and a relay admits links by its budget.
+**Bulk connections.** Each may hold 5.3 KiB to send, and a link may have 15, so they could exceed the limit itself. Each now reserves 5.5 KiB. The headroom of tunnels would refuse them
+whenever credit holds half of the pool, so theirs counts credit as free, and credit gives way. A client's further connections stop at half of the limit. A link's first one, and a neighbor's,
+may take a sixteenth that circuits cannot. A sweep returns the reservation within 4 s of a close, and adds that of the connections which the relay has dialed.
 
-**Still outside the limit.** Up to 5.3 KiB for each bulk connection, a partial record that a relay without memory leaves in the kernel, and
-what arrives on credit costs the kernel beyond its size.
+**Cost.** A relay that is more than half full of circuits, links and sockets gives a client one bulk connection, which is slower on a lossy path.
 
-**Tests.** `faults::full_relay::kernel_socket_buffers_stay_within_the_limit`, and `send_memory::tests` in `weir-runtime`.
+**Still outside the limit.** A partial record that a relay without memory leaves in the kernel, and what arrives on credit costs the kernel beyond its size. Both are bounded by the connections and the credit that it has admitted.
+
+**Tests.** `faults::full_relay::kernel_socket_buffers_stay_within_the_limit` and `bulk_connections_are_reserved_and_leave_half_of_the_limit`, and `send_memory::tests` in `weir-runtime`.

@@ -1,5 +1,6 @@
 //! A relay worker. It owns its links and circuits, so forwarding a cell takes no lock.
 
+mod bulk_memory;
 mod circuits;
 mod directory_subscriptions;
 mod forward;

@@ -31,8 +31,8 @@ const DIAL_TIMEOUT: Duration = Duration::from_millis(2500);
 const MAX_REDIAL_DELAY: Duration = Duration::from_secs(1);
 /// A link between relays that carries neither circuits nor gossip closes after this many sweeps.
 const MAX_IDLE_SWEEPS: u32 = 300;
-/// For the smallest write on each connection, which must be possible however full the budget is, and a client's query.
-const LINK_RESERVATION: usize = 4 << 10;
+/// For the smallest write on the interactive connection, which must be possible however full the budget is, and a client's query.
+pub(super) const LINK_RESERVATION: usize = 4 << 10;
 /// What one relay or connector may dial to all workers together. A peer has at most 255 workers, with a link each.
 const MAX_LINKS_PER_NEIGHBOR: usize = 256;
 /// The same for one worker at least, since links that have failed can outlast their replacements' dials.
@@ -51,7 +51,7 @@ pub(super) struct LinkState {
     pub gossip: GossipState,
     pub watched_at: Instant,
     idle_sweep_count: u32,
-    reservation: Option<Reservation>,
+    pub reservation: Option<Reservation>,
 }
 
 impl LinkState {
@@ -161,7 +161,7 @@ impl Relay {
     /// Takes over a connection that [`super::RelayShared::admit`] accepted. Returns the link that it belongs to.
     pub fn accept_connection(&mut self, now: Instant, peer: Peer, purpose: Purpose) -> Result<LinkId, CloseReason> {
         if let Purpose::Bulk { token, index, .. } = purpose {
-            return self.links.accept_bulk_connection(now, &peer, token, index).ok_or(CloseReason::Idle);
+            return self.accept_bulk_connection(now, &peer, (token, index));
         }
         self.refresh_directory(now);
         if let (Some(directory), Some(signed)) = (&self.directory, &peer.signed_credential) {

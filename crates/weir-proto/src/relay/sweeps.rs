@@ -65,6 +65,7 @@ impl Relay {
     fn continue_expiry_sweep(&mut self) {
         let (ids, unix_time) =
             (self.sweeps.expiry.take_batch(|| self.link_states.keys().collect()), self.shared.unix_time());
+        ids.iter().for_each(|&id| self.update_bulk_reservation(id));
         let is_directory_expired = self.directory.as_ref().is_some_and(|it| unix_time >= it.head().expires_at);
         self.close_links_where(ids, |_, peer| match &peer.signed_credential {
             Some(signed) if unix_time >= signed.credential.expires_at => Some(AdmissionError::Expired),

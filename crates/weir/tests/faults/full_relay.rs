@@ -24,13 +24,14 @@ struct ConnectionSource<'a> {
     scenario: &'a Scenario<'a>,
     dialer: Dialer,
     connections: Vec<SecureConnection>,
+    refusal_count: usize,
     runtime: Runtime,
 }
 
 impl<'a> ConnectionSource<'a> {
     fn new(scenario: &'a Scenario<'a>, mode: ModeSetting) -> Self {
         let dialer = Dialer::new(&DialerConfig { mode, ..DialerConfig::default() }).unwrap();
-        Self { scenario, dialer, connections: Vec::new(), runtime: create_runtime() }
+        Self { scenario, dialer, connections: Vec::new(), refusal_count: 0, runtime: create_runtime() }
     }
 
     /// Returns the worker index and the token, if the relay answers with `Welcome`.
@@ -50,6 +51,12 @@ impl<'a> ConnectionSource<'a> {
         })?;
         match read_item(&mut record.as_mut_slice()).unwrap() {
             Item::Frame(Frame::Welcome { token, worker_index, .. }) => Some((worker_index, token)),
+            Item::Frame(Frame::Close(_)) => {
+                // The relay holds the handshake's permit until this end closes.
+                _ = self.runtime.block_on(self.connections.last_mut()?.socket.shutdown());
+                self.refusal_count += 1;
+                None
+            }
             _ => None,
         }
     }
@@ -85,6 +92,26 @@ fn websocket_links_and_their_bulk_connections_leave_memory_for_open_streams() {
         for (worker_index, token) in links {
             source.open_connection(Purpose::Bulk { worker_index, token, index: 0 });
         }
+    });
+}
+
+/// Each may hold 5.3 KiB to send, so all that the protocol allows would exceed the limit.
+#[test]
+fn bulk_connections_are_reserved_and_leave_half_of_the_limit() {
+    const LINK_COUNT: usize = 60;
+    assert_streams_continue(ModeSetting::Direct, |source| {
+        let links = [(); LINK_COUNT].map(|()| source.open_connection(Purpose::Link { worker_index: None }).unwrap());
+        let mut open_connections = |links: &[(u8, u64)], index| {
+            for &(worker_index, token) in links {
+                source.open_connection(Purpose::Bulk { worker_index, token, index });
+            }
+            source.refusal_count
+        };
+        let (earlier_links, later_links) = links.split_at(LINK_COUNT / 2);
+        let refusal_count = (0..15).map(|index| open_connections(earlier_links, index)).last().unwrap();
+        let accepted_count = 15 * earlier_links.len() - refusal_count;
+        assert!((150..=(2 << 20) / 5400).contains(&accepted_count), "accepted_count is {accepted_count}");
+        assert_eq!(open_connections(later_links, 0), refusal_count, "a link's first bulk connection was refused");
     });
 }
 

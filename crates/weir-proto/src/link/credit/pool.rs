@@ -128,6 +128,12 @@ impl CreditPool {
         self.get_admission_headroom() + floor_bytes.saturating_sub(pool_surplus) + cell_count as usize * CELL_COST
     }
 
+    /// What a bulk connection must leave available, so that the pool keeps 3/8 of the budget, or 1/16 if `is_essential`.
+    pub fn get_bulk_connection_headroom(&self, is_essential: bool) -> usize {
+        let pool_bytes = self.budget().limit() / 16 * if is_essential { 1 } else { 6 };
+        self.get_transport_headroom() + pool_bytes.saturating_sub(self.0.usage.reserved())
+    }
+
     /// Returns how many more bytes of floors and links would fit if the pool gave up what it can.
     pub fn count_admissible_bytes(&self) -> usize {
         (self.budget().available() + self.0.usage.reserved()).saturating_sub(self.budget().limit() / 4)

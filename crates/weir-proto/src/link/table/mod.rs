@@ -319,21 +319,15 @@ impl<T: Copy> LinkTable<T> {
         id
     }
 
-    /// Attaches a bulk connection to the link that `token` names, if that link belongs to `peer` and lacks it.
-    pub(crate) fn accept_bulk_connection(
-        &mut self,
-        now: Instant,
-        peer: &Peer,
-        token: u64,
-        index: u8,
-    ) -> Option<LinkId> {
+    /// Returns the link that `token` names, if that belongs to `peer` and lacks the bulk connection at `index`.
+    pub(crate) fn find_bulk_link(&self, peer: &Peer, token: u64, index: u8) -> Option<LinkId> {
         let id = LinkId::from(KeyData::from_ffi(token));
         let link = self.links.get(id)?;
         let is_valid = link.peer.name == peer.name
             && !link.is_dialer()
             && index < MAX_BULK_CONNECTION_COUNT
             && !link.bulk.connections.is_established(Connection::Bulk(index));
-        is_valid.then(|| self.handle_connected(now, id, Connection::Bulk(index))).map(|()| id)
+        is_valid.then_some(id)
     }
 
     pub fn close(&mut self, id: LinkId, reason: CloseReason) {
