@@ -105,9 +105,9 @@ impl Session {
                 let sender = &mut self.channels[INTERACTIVE].sender;
                 sender.push_signal(&Signal::End { stream, outcome: Outcome::Refused(reason), confirmed: 0 });
                 self.urgent_end = sender.end();
-                // The connector holds a connection to the service until this arrives.
+                // The connector holds a connection to the service until this arrives, so the session stays in use.
                 if reason == Reason::OpenWithdrawn {
-                    self.last_end_offset = sender.end();
+                    (self.last_end_offset, self.stream_end) = (sender.end(), sender.end());
                 }
             }
             self.deferred.refusals[0].0.start += 1;

@@ -83,6 +83,28 @@ fn a_connector_releases_withdrawn_opens_after_a_long_outage() -> TestResult {
     Ok(())
 }
 
+/// The connector has acknowledged the `Open`, which waits for its service. Only the withdrawal is then undelivered.
+#[test]
+fn a_connector_releases_a_withdrawn_open_that_it_had_acknowledged() -> TestResult {
+    for outage in [8, 25, 60].map(seconds) {
+        let (mut simulation, connector, _) = start_opens(2, AccessLink::BROADBAND, false, 1)?;
+        simulation.run_until_closed(seconds(10))?;
+        let plan =
+            StreamPlan::new(get_first_host(&simulation, Role::Client), 0, Source::Bytes(100), Source::Bytes(100));
+        let handle = simulation.add_stream(StreamPlan { accept_delay: seconds(2), ..plan });
+        simulation.run_for(millis(200))?;
+        // Its reply carries the acknowledgement.
+        simulation.add_stream(StreamPlan::download(get_first_host(&simulation, Role::Client), 0, 100));
+        simulation.run_for(millis(800))?;
+        simulation.inject_fault(Fault::Cut(connector, Direction::Both))?;
+        assert_opens_succeed(&mut simulation, &[handle], outage + seconds(4), "at the replica")?;
+        assert_eq!(simulation.get_connector(connector).unwrap().count_open_streams(), 1);
+        simulation.inject_fault(Fault::Recover(connector))?;
+        run_until(&mut simulation, seconds(90), |it| it.get_connector(connector).unwrap().count_open_streams() == 0)?;
+    }
+    Ok(())
+}
+
 #[test]
 fn opens_without_data_reach_an_only_connector_that_restarts() -> TestResult {
     for seed in 0..8 {
