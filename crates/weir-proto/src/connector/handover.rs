@@ -38,6 +38,19 @@ impl ConnectorShared {
         Predecessor { process: self.process, relays: self.get_attached_relays() }
     }
 
+    /// Whether streams are still resuming from the handover that started this process. Another one would end their new
+    /// circuits while their leases run on, so it must wait. A session that has not resumed is parked after `RESUME_TIMEOUT`.
+    pub fn has_resuming_sessions(&self) -> bool {
+        self.list_sessions().iter().any(|handle| {
+            let ConnectorSession { engine, key, .. } = &*handle.0.lock();
+            engine.sessions.get(*key).is_some_and(|session| {
+                session.outage().is_some_and(|outage| outage.cause.reason == Reason::ConnectorRestarting)
+                    && !session.is_parked()
+                    && !session.streams.is_empty()
+            })
+        })
+    }
+
     /// A client whose session has ended needs this record to repeat the opens that never arrived.
     pub fn encode_ended_sessions(&self) -> Vec<u8> {
         self.registry.lock().ended_sessions.encode_entries()

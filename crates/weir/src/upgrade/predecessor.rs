@@ -43,6 +43,7 @@ use crate::{
 /// The keys of `[connector]` that a running process applies.
 const RELOADABLE_KEYS: [&str; 3] = ["services", "allowed_networks", "share_threads"];
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+const RESUMPTION_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// Lets the runtime deliver a signal that arrived while the workers were stopped.
 const SIGNAL_DELAY: Duration = Duration::from_millis(2);
 
@@ -123,6 +124,9 @@ impl UpgradeServer {
         listener: &UnixListener,
         requester: &Channel,
     ) -> Result<Infallible> {
+        while connector.shared().has_resuming_sessions() {
+            sleep(RESUMPTION_POLL_INTERVAL).await;
+        }
         // The records that wait in this process's memory would be lost.
         ensure!(!logging::is_audit_blocked(), "the connector cannot write its log");
         let (mut reload_signal, mut stop_signals) = (ReloadSignal::new()?, StopSignals::new()?);

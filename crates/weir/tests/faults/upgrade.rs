@@ -366,3 +366,22 @@ fn the_monitor_reaps_a_child_whose_process_group_is_outside_its_pid_namespace() 
     command.args(["--pid", "--kill-child", "--mount-proc", "sh", "-c", script, BINARY]);
     assert_eq!(Process::spawn(&mut command).wait_for_exit().code(), Some(3));
 }
+
+/// The paused client cannot answer, so its stream resumes only after both commands.
+#[test]
+fn a_second_upgrade_waits_for_the_failover_of_the_first() {
+    let service = EchoService::start();
+    let network = DevNetwork::start(&["--relays=3", &service.format_argument("echo")]);
+    let (client, connector) = (network.get_node("client-0"), network.get_node(CONNECTOR));
+    let mut stream = network.open_stream(0, "echo").unwrap();
+    assert_echo(&mut stream, b"before");
+    client.pause();
+    let started_at = std::time::Instant::now();
+    (0..2).for_each(|_| _ = upgrade_connector(connector));
+    let elapsed = started_at.elapsed();
+    client.resume();
+    assert_echo(&mut stream, b"after");
+    // On a slow host, the client's silence can precede the first handover. The session's outage then has that cause.
+    let is_restart = connector.read_events(INTERRUPTED)[0]["reason"] == "connector_restarting";
+    assert!(elapsed.as_secs() >= 4 || !is_restart, "both upgrades took {elapsed:?}");
+}

@@ -433,3 +433,27 @@ fn an_upgrade_keeps_the_lease_of_a_service_whose_stream_has_ended() -> TestResul
     assert!(simulation.get_stream(handle).is_complete());
     Ok(())
 }
+
+/// Each upgrade starts as soon as the real one would.
+#[test]
+fn consecutive_upgrades_lose_no_stream_with_the_shortest_lease_on_a_long_path() -> TestResult {
+    for seed in 0..6 {
+        let mut topology = create_strict_topology(6);
+        let rtt = millis(150 + 60 * seed);
+        topology.set_access_link(topology.select_hosts(Role::Client)[0], weir_sim::AccessLink::new(20_000_000, rtt));
+        let (mut simulation, client) = start_simulation(topology, seed)?;
+        let connector = get_connector(&simulation);
+        for (isolation_key, interval_ms) in [(0, 50), (1, 700), (2, 8000)] {
+            let plan = StreamPlan::keystrokes(client, 0, millis(interval_ms), 32_000 / interval_ms);
+            simulation.add_stream(StreamPlan { isolation_key, ..plan });
+        }
+        simulation.run_for(seconds(6))?;
+        for _ in 0..30 {
+            upgrade_connector(&mut simulation, connector)?;
+            run_until(&mut simulation, seconds(5), |it| !it.get_connector(connector).unwrap().has_resuming_sessions())?;
+        }
+        simulation.run_until_idle(seconds(60))?;
+        assert!(simulation.streams().iter().all(|stream| stream.is_complete()), "rtt = {rtt:?}");
+    }
+    Ok(())
+}
