@@ -18,7 +18,7 @@ use crate::{
         timeouts::{MAX_DETECTION_DELAY, MAX_MEASURED_SILENCE, MIN_DETECTION_DELAY},
     },
     handshake::CONNECTOR_HOP_INDEX,
-    link::{Link, LinkHealth, LinkId},
+    link::{Link, LinkHealth, LinkId, REPORT_DEADLINE},
     time::{Backoff, to_u32},
     timeouts::{CONNECTOR_LINK_TIMEOUT, SHED_TIME},
     wire::{CloseReason, Notice, Reason, Teardown, Violation},
@@ -139,8 +139,13 @@ impl Client {
         let Some(link) = self.network.links.get(id) else { return };
         link.log_silence(now);
         let teardown = link.create_teardown(now, Reason::ClientLinkSilent, CloseReason::Silent);
-        let silence = Silence { hop_index: 0, report_at: link.get_report_deadline() };
+        let link_deadline = link.get_report_deadline();
         for circuit in link.circuits().collect::<Vec<_>>() {
+            // A link with the idle heartbeat dates its failure by a ping that may have left long after the subflow's message.
+            let session = self.circuits.get(circuit).and_then(|state| self.engine.sessions.get(state.session));
+            let requested_at = session.and_then(|it| it.find_subflow(circuit)).map(Subflow::get_request_time);
+            let report_at = link_deadline.min(requested_at.unwrap_or(Instant::NEVER) + REPORT_DEADLINE);
+            let silence = Silence { hop_index: 0, report_at };
             self.handle_circuit_silent(now, circuit, &teardown, Some(silence));
         }
         self.network.defer_replacement(now);

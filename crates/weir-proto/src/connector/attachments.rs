@@ -225,6 +225,8 @@ impl Attachments {
         let state = LinkState { worker_index, id: Some(id), created_at, is_welcomed: true, ..LinkState::default() };
         relay.links[slot.index] = Some(LinkState { has_circuits, ..state });
         (relay.backoff, self.check_at) = (Backoff::default(), now);
+        // The end of a dial has cleared what the relay announced, and the relay repeats that only if it changes.
+        links.request_gossip(id);
         true
     }
 

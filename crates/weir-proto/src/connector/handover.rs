@@ -172,6 +172,7 @@ impl ConnectorSession {
             number: _,
             has_joined: _,
             last_used_at: _,
+            heard_at: _,
             review_at: _,
             parking_entry: _,
             connect_tickets: _,

@@ -55,11 +55,12 @@ impl ConnectorSession {
     }
 
     pub(super) fn next_deadline(&self) -> Instant {
-        self.engine.next_deadline().min(self.review_at)
+        self.engine.next_deadline().min(self.review_at).min(self.get_carrier_check_time())
     }
 
     pub(super) fn handle_timeout(&mut self, now: Instant) {
         self.engine.handle_timeout(now);
+        self.check_carrier(now);
         if now >= self.review_at {
             self.review_lease(now, None);
         }

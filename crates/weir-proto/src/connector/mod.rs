@@ -8,6 +8,7 @@ mod access;
 mod address_policy;
 mod admission;
 mod attachments;
+mod carrier_watch;
 mod client_reports;
 mod dispatcher;
 mod drain;

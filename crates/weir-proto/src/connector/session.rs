@@ -58,6 +58,8 @@ pub struct ConnectorSession {
     /// A circuit has joined at some time.
     pub(super) has_joined: bool,
     pub(super) last_used_at: Instant,
+    /// When the last cell arrived on any circuit.
+    pub(super) heard_at: Instant,
     /// These two are from the first [`Introduction`].
     pub(super) client_process: u64,
     pub(super) client_lease_limit: Option<Lease>,
@@ -130,6 +132,7 @@ impl SessionHandle {
                 review_at: now + RECONNECT_TIMEOUT,
                 parking_entry: None,
                 last_used_at: now,
+                heard_at: now,
                 connect_tickets: BTreeMap::new(),
                 resolved_addresses: BTreeMap::new(),
                 framing_sizes: BTreeMap::new(),
@@ -179,6 +182,7 @@ impl ConnectorSession {
         lane: Lane,
         cells: &mut [Payload],
     ) -> Result<(), Reason> {
+        self.heard_at = now;
         let mut run = self.engine.start_run(links, key, lane, cells)?;
         let outage =
             self.engine.sessions.get(self.key).and_then(|it| it.outage()).map(|it| (it.failed_at, it.cause.reason));

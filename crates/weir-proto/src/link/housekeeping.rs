@@ -10,6 +10,7 @@ use super::{
 use crate::{Instant, wire::Lane};
 
 /// Behind a saturated CPU, thousands of lanes wait a second for their credit, and each probe would cost it a read.
+/// Interactive lanes are probed regardless, because they carry each `Break`.
 const SATURATED_PROBE_INTERVAL: Duration = Duration::from_secs(5);
 
 impl<T: Copy> Link<T> {
@@ -66,10 +67,9 @@ impl<T: Copy> Link<T> {
         self.active_circuits.sort_unstable_by_key(|(slot, _)| slot.index);
         let is_probe_due = !self.receiver.is_saturated || now - self.probed_at >= SATURATED_PROBE_INTERVAL;
         // Probes are skipped while earlier control is unsent, which bounds the queue when the peer does not read.
-        if is_probe_due && self.circuit_control.iter().all(|(_, control)| matches!(control, CircuitControl::Credit(_)))
-        {
-            self.probed_at = now;
-            self.probe_blocked_lanes();
+        if self.circuit_control.iter().all(|(_, control)| matches!(control, CircuitControl::Credit(_))) {
+            self.probed_at = if is_probe_due { now } else { self.probed_at };
+            self.probe_blocked_lanes(is_probe_due);
         }
         let mut keys: Vec<_> = self.active_circuits.iter().map(|&(_, key)| key).collect();
         keys.sort_unstable();
@@ -97,8 +97,8 @@ impl<T: Copy> Link<T> {
         self.active_circuits.shrink_to(2 * self.active_circuits.len());
     }
 
-    fn probe_blocked_lanes(&mut self) {
-        let is_paused = self.is_paused_for_credit();
+    fn probe_blocked_lanes(&mut self, includes_paced: bool) {
+        let is_paused = includes_paced && self.is_paused_for_credit();
         self.control.link_blocked |= is_paused;
         self.control.returned |= is_paused && self.sender.returned() > 0;
         for &(slot, _) in &self.active_circuits {
@@ -108,7 +108,8 @@ impl<T: Copy> Link<T> {
                 // A circuit stays scheduled for as long as one of its paced lanes can send.
                 let get_permit =
                     || state.sender.get_permit(&self.sender, &self.shares.entries[circuit.share].credit, lane);
-                if !state.has_cells || (circuit.is_scheduled[class] && get_permit() != Permit::WaitForLaneCredit) {
+                let is_probed = state.has_cells && (includes_paced || lane == Lane::Interactive);
+                if !is_probed || (circuit.is_scheduled[class] && get_permit() != Permit::WaitForLaneCredit) {
                     continue;
                 }
                 let sent_count = state.sender.sent() as u16;

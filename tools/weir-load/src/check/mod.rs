@@ -239,7 +239,11 @@ impl<'a> Checker<'a> {
                 );
             }
             // The far node has nothing to report if the stream had not reached it or was finishing there.
-            let is_unopened = record.is_none() && outcome == Some(BreakKind::Refused);
+            // A client inside a generator has no socket, and a record of each stream that has opened. An open whose
+            // circuit has resumed can still be refused, or be repeated at a replica under another id.
+            let is_resumed_open =
+                outcome == Some(BreakKind::Resumed) && event.local_address.is_none() && event.confirmed_offset == 0;
+            let is_unopened = record.is_none() && (outcome == Some(BreakKind::Refused) || is_resumed_open);
             let is_far_exempt = is_unopened
                 || is_withdrawn
                 || record.is_some()

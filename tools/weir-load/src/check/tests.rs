@@ -139,6 +139,25 @@ fn interrupted_open_needs_no_far_report_only_if_it_is_refused() {
 }
 
 #[test]
+fn resumed_open_needs_no_far_report_only_without_a_record_a_socket_and_confirmed_bytes() {
+    let cases = [(false, false, 0, 0), (true, false, 0, 1), (false, true, 0, 1), (false, false, 1, 1)];
+    for (has_record, has_socket, confirmed_offset, expected_count) in cases {
+        let violations = find_violations(|scenario| {
+            scenario.records.retain(|_| has_record);
+            scenario.records.iter_mut().for_each(|record| record.received.ending = Ending::Open);
+            scenario.logs.truncate(1);
+            scenario.logs[0].events.truncate(2);
+            for event in &mut scenario.logs[0].events {
+                event.confirmed_offset = confirmed_offset;
+                event.local_address = event.local_address.filter(|_| has_socket);
+                event.record_key = has_record.then_some((1, Side::Generator));
+            }
+        });
+        assert_eq!(violations, vec![OneSidedInterruption; expected_count]);
+    }
+}
+
+#[test]
 fn only_a_withdrawn_open_may_be_reported_late_by_the_far_node() {
     let cases = [(true, false, 0, 0), (false, false, 0, 2), (true, false, 1, 2), (true, true, 0, 2)];
     for (is_withdrawn, has_records, confirmed_offset, expected_count) in cases {

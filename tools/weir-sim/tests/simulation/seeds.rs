@@ -75,6 +75,12 @@ fn scenarios_that_once_lost_a_stream_among_three_relays_lose_none() -> TestResul
     seeds.into_iter().try_for_each(|seed| assert_absent(KnownIssue::LossAmongThreeRelays, seed, None))
 }
 
+/// See `journal/bugs/late-break-report.md`.
+#[test]
+fn lost_credit_frames_delay_no_break_report() -> TestResult {
+    [910080463, 910087951].into_iter().try_for_each(|seed| run_scenario(seed, None, false).map(drop))
+}
+
 /// The client's `idle_circuit_timeout` of 2 s expires while a degraded relay holds the last stream's `End`.
 #[test]
 fn an_idle_session_is_not_removed_while_an_end_is_in_transit() -> TestResult {
@@ -172,13 +178,6 @@ mod known_issues {
             let is_bounded = excess.trim_end_matches('s').parse().ok().is_none_or(|it: f64| it <= MAX_EXCESS_SECONDS);
             assert!(is_bounded, "seed {seed}: {message}");
         }
-    }
-
-    /// See `journal/bugs/late-break-report.md`.
-    #[test]
-    fn lost_credit_frames_delay_no_break_report() {
-        let check = |seed| run_scenario(seed, None, false).map(drop);
-        assert_failure_count([910080463, 910087951], 1, "Client: no report of the far end's break", check);
     }
 
     /// The stream resumes 0.1 s late. See `journal/bugs/failover-119.md`.

@@ -47,6 +47,11 @@ impl Session {
         Teardown { silence_ms: to_u32(silence.as_millis()), ..Teardown::new(Reason::ClientLinkSilent) }
     }
 
+    /// Returns the subflow whose loss is a break: the first that has not failed, or else the preferred one.
+    pub fn find_carrier(&self) -> Option<&Subflow> {
+        self.subflows.iter().find(|subflow| !subflow.is_reported).or(self.preferred())
+    }
+
     /// Connector only: returns the relay at `hop_index` of `circuit`. The client names those of its preferred subflow.
     pub fn find_relay(&self, circuit: CircuitKey, hop_index: u8) -> Option<Name> {
         let is_preferred = self.find_subflow(circuit).is_some_and(|it| self.routing.order.first() == Some(&it.id));

@@ -373,8 +373,14 @@ impl Engine {
         if let Some(left) = session.subflows.iter_mut().find(|it| has_moved && Some(&it.id) == previous.order.first()) {
             (left.unreleased, left.due_progress) = ((!left.is_reported).then_some((now, stream_limit)), Some(true));
         }
+        // After a break, the streams may have resumed on a subflow that never became the preferred one.
+        let carrier_id = session.find_carrier().map(|it| it.id).filter(|_| has_moved && session.outage().is_none());
         session.is_routing_pending = true;
         session.sort_subflows();
+        if let Some(left) = session.subflows.iter_mut().skip(1).find(|it| Some(it.id) == carrier_id && !it.is_reported)
+        {
+            (left.unreleased, left.due_progress) = (Some((now, stream_limit)), Some(true));
+        }
         let is_urgent = previous.copy_delays_ms != session.routing.copy_delays_ms
             || session.subflows.iter().any(|subflow| subflow.due_progress.is_some());
         if is_urgent && let Some(preferred) = session.subflows.first_mut() {

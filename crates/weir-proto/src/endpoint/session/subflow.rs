@@ -189,8 +189,13 @@ impl Subflow {
         overdue_time.mul_f64((-(ready_until - recovered_at).div_duration_f64(OVERDUE_HALF_LIFE)).exp2())
     }
 
-    pub(super) fn is_awaiting_reply(&self) -> bool {
+    pub fn is_awaiting_reply(&self) -> bool {
         self.due_progress == Some(true) || self.unanswered.iter().any(|sent| sent.needs_reply)
+    }
+
+    /// When the oldest unanswered message that needs a reply was sent.
+    pub fn get_request_time(&self) -> Instant {
+        self.unanswered.iter().find(|sent| sent.needs_reply).map_or(Instant::NEVER, |sent| sent.sent_at)
     }
 
     pub(super) fn get_suspect_time(&self, margin: Duration) -> Instant {

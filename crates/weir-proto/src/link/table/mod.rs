@@ -413,6 +413,11 @@ impl<T: Copy> LinkTable<T> {
         self.links.get_mut(id).is_some_and(|link| std::mem::take(&mut link.is_gossip_requested))
     }
 
+    /// Has the relay of link `id` gossip as on a new link.
+    pub(crate) fn request_gossip(&mut self, id: LinkId) {
+        self.update_link(id, |link| link.control.gossip_request = true);
+    }
+
     /// Consumes items from `record` until one concerns the node.
     pub(crate) fn read_incoming<'a>(
         &mut self,

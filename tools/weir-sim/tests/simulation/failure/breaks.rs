@@ -9,10 +9,12 @@ use rand::{
 };
 use weir_directory::Role;
 use weir_proto::{
-    endpoint::StreamId,
-    wire::{Frame, Reason, Teardown},
+    endpoint::{ReportKind, StreamId},
+    wire::{CpuLoad, Frame, Item, Reason, Teardown, read_item},
 };
-use weir_sim::{AccessLink, Direction, Expectation, Fault, Source, StallPattern, StreamPlan, Topology};
+use weir_sim::{
+    AccessLink, Direction, Expectation, Failure, Fault, Simulation, Source, StallPattern, StreamPlan, Topology,
+};
 
 use crate::support::{raw_client::RawClient, *};
 
@@ -109,5 +111,124 @@ fn a_subflow_that_the_client_has_finished_is_a_break_only_if_it_was_the_last() -
         peer.await_replies(&mut simulation);
         assert_eq!(count_interruptions(&simulation), expected_count);
     }
+    Ok(())
+}
+
+/// Returns the ends' last reports 5 s after the start of an outage that follows the end of another by `return_time`.
+fn run_second_outage(
+    seed: u64,
+    rtt: Duration,
+    outage_time: Duration,
+    return_time: Duration,
+) -> Result<Vec<ReportKind>, Failure> {
+    let mut topology = create_topology(6);
+    topology.set_access_link(topology.select_hosts(Role::Client)[0], AccessLink::new(20_000_000, rtt));
+    let (mut simulation, client) = start_simulation(topology, seed)?;
+    simulation.expectation = Expectation::Safety;
+    let handle = simulation.add_stream(StreamPlan::keystrokes(client, 0, seconds(3600), 2));
+    simulation.run_for(seconds(10) + millis(seed * 379 % 1000))?;
+    for (fault, duration) in [(Fault::Cut(client, Direction::Both), outage_time), (Fault::Recover(client), return_time)]
+    {
+        simulation.inject_fault(fault)?;
+        simulation.run_for(duration)?;
+    }
+    simulation.inject_fault(Fault::Cut(client, Direction::Both))?;
+    simulation.run_for(seconds(5))?;
+    Ok(simulation.get_stream(handle).ends().filter_map(|end| Some(end.reports.last()?.1.kind)).collect())
+}
+
+/// See `journal/bugs/second-outage-report.md`.
+#[test]
+fn both_ends_report_an_outage_that_follows_a_clients_brief_return() -> TestResult {
+    for seed in 0..600 {
+        let (outage_time, return_time) = (millis(2600 + seed * 613 % 3001), millis(200 + seed * 97 % 2303));
+        let rtt = millis([300, 300, 600][seed as usize % 3]);
+        let kinds = run_second_outage(seed, rtt, outage_time, return_time)?;
+        assert_eq!(kinds, [ReportKind::Interrupted; 2], "seed {seed}");
+    }
+    Ok(())
+}
+
+/// A `Break` needs that credit. See `journal/bugs/late-break-report.md`.
+#[test]
+fn a_saturated_node_asks_for_the_lost_credit_of_an_interactive_lane_each_second() -> TestResult {
+    for seed in 0..5 {
+        let mut topology = create_topology(3);
+        (topology.client_config.standby_circuits, topology.relay_config.circuit_buffer_limit) = (false, 16 << 10);
+        let (mut simulation, client) = start_simulation(topology, seed)?;
+        simulation.expectation = Expectation::Safety;
+        simulation.cpu_loads.insert(client, CpuLoad::Overloaded);
+        let handle = simulation.add_stream(StreamPlan::keystrokes(client, 0, millis(200), 1000));
+        simulation.run_for(seconds(3))?;
+        simulation.interceptor = Some(Box::new(move |route, record| {
+            let (mut scratch, mut kept) = (record.clone(), Vec::new());
+            let mut rest = scratch.as_mut_slice();
+            while !rest.is_empty() {
+                let start = record.len() - rest.len();
+                if !matches!(read_item(&mut rest), Ok(Item::Frame(Frame::Credit { .. }))) || route.destination != client
+                {
+                    kept.extend_from_slice(&record[start..record.len() - rest.len()]);
+                }
+            }
+            vec![kept]
+        }));
+        let count_sent = |it: &Simulation| it.get_stream(handle).service.as_ref().unwrap().read_bytes;
+        simulation.run_for(seconds(3 + seed))?;
+        let sent_bytes = count_sent(&simulation);
+        simulation.run_for(millis(500))?;
+        assert_eq!(count_sent(&simulation), sent_bytes, "seed {seed}: the lane still has credit");
+        simulation.interceptor = None;
+        run_until(&mut simulation, millis(1500), |it| count_sent(it) > sent_bytes)?;
+    }
+    Ok(())
+}
+
+/// The client's streams resume on a new circuit, and its address changes before that has become the preferred one.
+#[test]
+fn both_ends_report_the_loss_of_a_circuit_that_has_just_ended_an_outage() -> TestResult {
+    for seed in 0..8 {
+        let mut topology = create_topology(6);
+        let rtt = millis(20 + 25 * seed);
+        topology.set_access_link(topology.select_hosts(Role::Client)[0], AccessLink::new(20_000_000, rtt));
+        let (mut simulation, client) = start_simulation(topology, seed)?;
+        simulation.expectation = Expectation::Safety;
+        let handle = simulation.add_stream(StreamPlan::keystrokes(client, 0, seconds(3600), 2));
+        simulation.run_for(seconds(10))?;
+        let connector = simulation.topology().select_hosts(Role::Connector)[0];
+        simulation.inject_fault(Fault::Cut(connector, Direction::Both))?;
+        simulation.run_for(seconds(5))?;
+        [Fault::ChangeAddress(connector), Fault::Recover(connector)]
+            .into_iter()
+            .try_for_each(|it| simulation.inject_fault(it))?;
+        let count_resumed = |it: &Simulation| -> usize {
+            it.get_stream(handle).ends().map(|end| count_reports(end, ReportKind::Resumed)).sum()
+        };
+        run_until(&mut simulation, seconds(10), |it| count_resumed(it) == 2)?;
+        simulation.inject_fault(Fault::ChangeAddress(client))?;
+        simulation.run_for(seconds(5))?;
+        assert_eq!(count_interruptions(&simulation), 4, "rtt = {rtt:?}");
+    }
+    Ok(())
+}
+
+/// The session moves to a link with the idle heartbeat only after the second outage has begun.
+#[test]
+fn a_client_dates_a_silent_link_by_its_sessions_unanswered_message() -> TestResult {
+    let (seed, mut topology) = (544, create_topology(6));
+    topology.set_access_link(topology.select_hosts(Role::Client)[0], AccessLink::new(20_000_000, millis(300)));
+    for relay in topology.select_hosts(Role::Relay) {
+        topology.set_access_link(relay, AccessLink::new(1_000_000_000, millis(50)));
+    }
+    let (mut simulation, client) = start_simulation(topology, seed)?;
+    simulation.expectation = Expectation::Safety;
+    let handle = simulation.add_stream(StreamPlan::keystrokes(client, 0, millis(300), 1000));
+    let cut = Fault::Cut(client, Direction::Both);
+    for (delay_ms, fault) in [(6742, cut), (2616, Fault::Recover(client)), (1243, cut)] {
+        simulation.run_for(millis(delay_ms))?;
+        simulation.inject_fault(fault)?;
+    }
+    simulation.run_for(seconds(5))?;
+    let mut last_reports = simulation.get_stream(handle).ends().map(|end| end.reports.last());
+    assert!(last_reports.all(|it| it.is_some_and(|(_, report)| report.kind == ReportKind::Interrupted)));
     Ok(())
 }

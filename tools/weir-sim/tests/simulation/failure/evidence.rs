@@ -150,6 +150,12 @@ fn a_client_dials_the_region_of_its_connectors_only_relay_during_a_partition() -
     offsets.into_iter().try_for_each(|offset| weir_sim::run_seed(FIRST_PARTITION_SEED + offset).map(drop))
 }
 
+/// See `journal/bugs/forgotten-isolation.md`.
+#[test]
+fn a_connector_leaves_a_relay_that_has_announced_its_isolation_on_a_silent_link() -> TestResult {
+    weir_sim::run_seed(FIRST_PARTITION_SEED + 930_018_932).map(drop)
+}
+
 mod known_issues {
     use super::*;
 

@@ -63,31 +63,3 @@ fn many_links_that_share_one_slow_port_interrupt_no_stream() {
         panic!("{}: {failure}", if is_known { "the known failure" } else { "another failure" });
     }
 }
-
-/// See `journal/bugs/second-outage-report.md`.
-#[test]
-#[should_panic(expected = "no report of the second outage")]
-fn a_connector_reports_an_outage_that_follows_a_clients_brief_return() {
-    let check_seed = |seed: u64| -> TestResult {
-        let (mut topology, cut) = (create_topology(6), |host| weir_sim::Fault::Cut(host, weir_sim::Direction::Both));
-        let client = topology.select_hosts(Role::Client)[0];
-        topology.set_access_link(client, weir_sim::AccessLink::new(20_000_000, millis(300)));
-        let (mut simulation, _) = start_simulation(topology, seed)?;
-        simulation.expectation = Expectation::Safety;
-        let handle = simulation.add_stream(StreamPlan::keystrokes(client, 0, seconds(3600), 2));
-        simulation.run_for(seconds(10) + millis(seed * 379 % 1000))?;
-        simulation.inject_fault(cut(client))?;
-        simulation.run_for(millis(2600 + seed * 613 % 3001))?;
-        simulation.inject_fault(weir_sim::Fault::Recover(client))?;
-        simulation.run_for(millis(500 + seed * 97 % 2003))?;
-        simulation.inject_fault(cut(client))?;
-        let failed_at = simulation.now();
-        simulation.run_for(seconds(6))?;
-        let last_report = simulation.get_stream(handle).service.as_ref().unwrap().reports.last();
-        let is_reported =
-            last_report.is_some_and(|(time, it)| it.kind == ReportKind::Interrupted || *time > failed_at + seconds(1));
-        assert!(is_reported, "seed {seed}: no report of the second outage");
-        Ok(())
-    };
-    (0..600).try_for_each(check_seed).unwrap();
-}
