@@ -25,7 +25,7 @@ pub struct DialedAddress {
 /// The entries of denied services that exclude an address.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum ExclusionScope {
-    /// For a name that matches only a wildcard.
+    /// For a requested address, and a name that matches only a wildcard.
     Subnets,
     /// For a listed name or a target. Another site may use the same address for another host.
     OwnSiteAddresses,
@@ -135,12 +135,9 @@ impl ConnectorSession {
         let Some(policy) = self.create_address_policy(key) else { return };
         let stream = &self.engine.streams[key];
         let name = stream.destination.as_ref().filter(|it| it.get_address().is_none());
-        // A stream that has asked for the address itself is subject to `keep_streams`.
-        if !is_target && name.is_none() && stream.destination.is_some() {
-            return;
-        }
-        let is_name_unlisted = !is_target && name.is_some_and(|it| !policy.lists_name(&stream.service, it));
-        if !policy.with_scope(ExclusionScope::select(is_target, is_name_unlisted)).allows_address(address) {
+        // An address that the client has asked for is its own choice too, like a name below a wildcard.
+        let is_unlisted = name.map_or(stream.destination.is_some(), |it| !policy.lists_name(&stream.service, it));
+        if !policy.with_scope(ExclusionScope::select(is_target, is_unlisted)).allows_address(address) {
             self.engine.end_stream(now, key, Outcome::Reset(Reason::AddressNotAllowed));
         }
     }

@@ -322,6 +322,44 @@ fn exclusion_of_a_single_address_resets_the_streams_of_listed_names_and_targets(
 }
 
 #[test]
+fn exclusion_resets_the_streams_that_were_opened_by_address() {
+    require_lab!();
+    let deployment = start_site("['10.20.0.0/16']");
+    let create_service = |name: &str, site: &str, hosts: &str, rest: &str| {
+        format!("[[service]]\nname = '{name}'\nsite = '{site}'\nhosts = [{hosts}]\n{rest}\n")
+    };
+    let services = [
+        create_service("kept", "site", "'10.20.0.0/24'", "port = 6000\nkeep_streams = true"),
+        create_service("feed", "site", "'10.20.0.0/24'", "port = 6001"),
+    ];
+    add_services(&deployment, &services.concat());
+    let (client, site) = (deployment.start_client("laptop"), &deployment.connector);
+    let listeners = [6000, 6001].map(|port| site.host.run(|| TcpListener::bind(("0.0.0.0", port)).unwrap()));
+    let assert_carries_data = |(stream, service_end): &mut (TcpStream, TcpStream)| {
+        service_end.write_all(b"a").and_then(|()| io::Read::read_exact(stream, &mut [0])).unwrap();
+    };
+    let open_streams = |host: &str| {
+        listeners.each_ref().map(|listener| {
+            let stream = open_socks(&client, host, listener.local_addr().unwrap().port()).unwrap();
+            let mut ends = (stream, listener.accept().unwrap().0);
+            assert_carries_data(&mut ends);
+            ends
+        })
+    };
+    let [single, in_subnet, mut moved] = ["10.20.0.2", "10.20.0.9", "10.20.0.1"].map(open_streams);
+
+    let services = [
+        create_service("valves", "restricted", "'10.20.0.2', '10.20.0.8/30'", "ports = [6000, 6001]"),
+        create_service("allowed", "site", "'10.20.0.1'", "ports = [6000, 6001]"),
+    ];
+    add_services(&deployment, &services.concat());
+    for (stream, _service_end) in single.into_iter().chain(in_subnet) {
+        assert_eq!(io::read_to_string(stream).unwrap_err().kind(), io::ErrorKind::ConnectionReset);
+    }
+    moved.iter_mut().for_each(assert_carries_data);
+}
+
+#[test]
 fn address_of_an_open_stream_is_checked_whenever_its_name_is_not_listed() {
     require_lab!();
     let deployment = start_site("['10.20.0.0/16']");
