@@ -70,7 +70,10 @@ impl Directory {
     pub fn match_record_name(&self, name: &str) -> impl Iterator<Item = &(Name, Vec<PortRange>)> {
         let last_attribute = name.rsplit_once("._").map(|(_, rest)| rest).or(name.strip_prefix('_'));
         let owner = last_attribute.and_then(|rest| rest.split_once('.')).map(|(_, owner)| owner);
-        owner.into_iter().chain([name]).flat_map(|host| self.match_host(host))
+        // The wildcards that match `owner` also match `name`.
+        let mut patterns = HostPattern::list_matching(name);
+        let names = patterns.next().into_iter().chain(owner.map(|owner| HostPattern::Name(owner.into())));
+        names.chain(patterns).filter_map(|pattern| self.get_host_index().get(&pattern)).flatten()
     }
 
     /// Returns a service of `groups` that has `name`, and the destination by which its site is asked for the records.
@@ -86,6 +89,14 @@ impl Directory {
             let service = self.resolve_destination(&destination)?;
             self.authorize(groups, service.as_str()).is_ok().then_some((service, destination))
         })
+    }
+
+    /// Whether `destination` is a record query that `groups` may make, for a name that `service` has too. A client of
+    /// 0.3.0 selects the shorter of two nested wildcards.
+    pub fn allows_record_query(&self, destination: &Destination, service: &Name, groups: &[GroupId]) -> bool {
+        destination.record_type.is_some()
+            && self.match_record_name(destination.host()).any(|(name, _)| name == service)
+            && self.resolve_destination(destination).is_some_and(|it| self.authorize(groups, it.as_str()).is_ok())
     }
 
     /// Iterates over the services whose `hosts` match `host`, each with the ports of that entry, from the most specific
@@ -268,6 +279,42 @@ mod tests {
             assert_eq!(destination.to_string(), text);
             assert_eq!(directory.resolve_destination(&destination).as_ref().map(Name::as_str), expected, "{text}");
         }
+    }
+
+    #[test]
+    fn record_query_goes_to_the_most_specific_entry() {
+        let directory = create_directory(&[
+            ("parent", 445, &["*.corp.example"]),
+            ("child", 445, &["*.leeds.corp.example", "*.york.corp.example"]),
+            ("domain", 445, &["york.corp.example"]),
+        ]);
+        for (name, expected) in [
+            ("_ldap._tcp.corp.example", "parent"),
+            ("_ldap._tcp.leeds.corp.example", "child"),
+            ("_ldap._tcp.dc._msdcs.leeds.corp.example", "child"),
+            ("_ldap._tcp.york.corp.example", "domain"),
+            ("leeds.corp.example", "parent"),
+        ] {
+            let destination = format!("{name}:445/srv").parse().unwrap();
+            assert_eq!(directory.resolve_destination(&destination).unwrap().as_str(), expected, "{name}");
+        }
+    }
+
+    #[test]
+    fn record_query_at_a_wider_service_needs_access_to_the_most_specific_one() {
+        let services = [("parent", 445, &["*.corp.example"][..]), ("child", 445, &["*.leeds.corp.example"])];
+        let (mut contents, group) = (create_directory(&services).contents().clone(), GroupId(1));
+        let mut child = contents.services.get("child").unwrap().clone();
+        child.allowed_groups.push(group);
+        contents.services.insert("child".parse().unwrap(), child);
+        let directory = crate::Authority::new([1; 32].into(), Vec::new()).sign_directory(contents, 1, 0, 0);
+        let is_allowed = |text: &str, service: &str, groups: &[GroupId]| {
+            directory.allows_record_query(&text.parse().unwrap(), &service.parse().unwrap(), groups)
+        };
+        assert!(is_allowed("_ldap._tcp.leeds.corp.example:445/srv", "parent", &[group]));
+        assert!(!is_allowed("_ldap._tcp.leeds.corp.example:445/srv", "parent", &[]));
+        assert!(!is_allowed("_ldap._tcp.leeds.corp.example:445/srv", "other", &[group]));
+        assert!(!is_allowed("dc.leeds.corp.example:445", "parent", &[group]));
     }
 
     #[test]

@@ -160,7 +160,11 @@ impl ConnectorSession {
     fn authorize_service(&self, service: &Name, destination: Option<&Destination>) -> Result<(), Reason> {
         let directory = self.shared.get_directory().filter(|it| self.shared.get_unix_time() < it.head().expires_at);
         let directory = directory.ok_or(Reason::Refused(AdmissionError::DirectoryExpired))?;
-        if destination.is_some_and(|destination| !directory.is_destination_of(destination, service)) {
+        let groups = directory.get_policy_groups(&self.signed_credential.credential);
+        let is_valid = |it: &Destination| {
+            directory.is_destination_of(it, service) || directory.allows_record_query(it, service, &groups)
+        };
+        if !destination.is_none_or(is_valid) {
             return Err(Reason::UnknownService);
         }
         self.check_policy(&directory, service)
