@@ -14,6 +14,7 @@ use weir_proto::{
 };
 
 use super::{Connector, worker::ConnectorWorker};
+use crate::flow::HoldTable;
 
 /// A snapshot ends with the session that reaches either limit, so that the successor restores one while the next is made.
 const BATCH_SESSION_COUNT: usize = 128;
@@ -107,18 +108,26 @@ impl StoppedConnector<'_, '_> {
         Ok(counts)
     }
 
-    /// Returns what the snapshots lack: the ended sessions, which streams lead to a target, and the flows' framing.
+    /// Returns what the snapshots lack: the ended sessions, which streams lead to a target, the flows' framing, and the
+    /// ports of ended flows.
     pub fn export_supplement(&mut self) -> Vec<u8> {
+        let holds = Some(self.workers[0].get_port_holds().export_holds()).filter(|table| !table.is_empty());
         let node = self.workers[0].node();
-        let framing_sizes = Trailing(Some(node.collect_framing_sizes()).filter(|table| !table.is_empty()));
-        weir_directory::encode(&(node.shared().encode_ended_sessions(), node.collect_target_flags(), framing_sizes))
+        let framing_sizes = Some(node.collect_framing_sizes()).filter(|table| !table.is_empty() || holds.is_some());
+        let (ended_sessions, target_flags) = (node.shared().encode_ended_sessions(), node.collect_target_flags());
+        weir_directory::encode(&(ended_sessions, target_flags, Trailing(framing_sizes), Trailing(holds)))
     }
 
     /// Call it after the last snapshot. The supplement is optional, so `bytes` may be empty.
     pub fn import_supplement(&mut self, bytes: &[u8]) -> Result<(), HandoverError> {
         let supplement = if bytes.is_empty() { Some(Default::default()) } else { weir_directory::decode(bytes) };
-        let (ended_sessions, target_flags, Trailing(framing_sizes)): (Vec<u8>, _, _) =
-            supplement.ok_or(SnapshotError::Malformed)?;
+        let (ended_sessions, target_flags, Trailing(framing_sizes), Trailing(holds)): (
+            Vec<u8>,
+            _,
+            _,
+            Trailing<HoldTable>,
+        ) = supplement.ok_or(SnapshotError::Malformed)?;
+        self.workers[0].get_port_holds().import_holds(holds.unwrap_or_default());
         let node = self.workers[0].node();
         node.restore_target_flags(&target_flags);
         framing_sizes.inspect(|table| node.restore_framing_sizes(table));

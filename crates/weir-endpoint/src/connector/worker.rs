@@ -16,7 +16,7 @@ use weir_directory::{Directory, DirectoryError, Identity};
 use weir_proto::{
     Instant, Node,
     connector::{Connector, ConnectorSession, SessionHandle},
-    endpoint::{ReportKind, StreamEvent, StreamKey, StreamReport},
+    endpoint::{ReportKind, StreamEvent, StreamKey},
 };
 use weir_runtime::{Clock, LinkDriver, MovableWorker, Worker};
 
@@ -166,13 +166,12 @@ impl SessionSockets {
         delay: Option<Duration>,
     ) {
         let Some(report) = session.engine().describe_stream(now, key) else { return };
-        let StreamReport { service, destination, .. } = *report;
-        match targets.create_connect(&service, destination.as_ref(), session.create_address_policy(key)) {
+        match targets.create_connect(&report, session.create_address_policy(key)) {
             Ok((mut future, addresses)) => {
                 if let Some(delay) = delay {
                     future = Box::pin(tokio::time::sleep(delay).then(|()| future));
                 }
-                self.pump.start_connect(key, service, (future, addresses), thread_index);
+                self.pump.start_connect(key, report.service, (future, addresses), thread_index);
             }
             Err(reason) => session.refuse_stream(now, key, reason),
         }

@@ -8,7 +8,7 @@ use std::{
 use tokio::time::Instant;
 use weir_proto::endpoint::snapshot::FlowSnapshot;
 
-use super::{FlowState, queue::SendQueue, service_socket::create_adapter};
+use super::{FlowOrigin, FlowState, queue::SendQueue, service_socket::create_adapter};
 use crate::pump::ApplicationSocket;
 
 impl FlowState {
@@ -22,8 +22,13 @@ impl FlowState {
 }
 
 /// Nothing is sent or received until the pump serves the result.
-pub fn restore_flow(descriptor: OwnedFd, snapshot: &FlowSnapshot, has_sent_fin: bool) -> io::Result<ApplicationSocket> {
-    let (adapter, addresses) = create_adapter(descriptor.into())?;
+pub fn restore_flow(
+    descriptor: OwnedFd,
+    snapshot: &FlowSnapshot,
+    has_sent_fin: bool,
+    origin: FlowOrigin,
+) -> io::Result<ApplicationSocket> {
+    let (adapter, addresses) = create_adapter(descriptor.into(), origin)?;
     {
         let FlowState { queue, decoder, is_finished, .. } = &mut *adapter.0.lock();
         decoder.decode_events(&snapshot.received_part, |_| {});
@@ -37,7 +42,10 @@ mod tests {
     use std::{net::UdpSocket, task::Context, time::Duration};
 
     use super::*;
-    use crate::{SocketAdapter, flow::FlowEvent};
+    use crate::{
+        SocketAdapter,
+        flow::{FlowEvent, service_socket::tests::create_origin},
+    };
 
     #[tokio::test(start_paused = true)]
     async fn datagrams_that_handovers_split_at_any_offset_arrive_whole() {
@@ -47,7 +55,8 @@ mod tests {
             let [service, socket] = [(); 2].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
             socket.connect(service.local_addr().unwrap()).and_then(|()| socket.set_nonblocking(true)).unwrap();
             service.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
-            let (first, mut buffer) = (create_adapter(socket.try_clone().unwrap()).unwrap().0, [0; 64]);
+            let (first, mut buffer) =
+                (create_adapter(socket.try_clone().unwrap(), create_origin()).unwrap().0, [0; 64]);
             first.0.lock().queue.push_frame(Instant::now(), frame.clone());
             assert!(first.poll_read(&mut context, &mut buffer[..offset]).is_ready());
             assert!(first.poll_write(&mut context, &frame[..offset]).is_ready());
@@ -55,7 +64,9 @@ mod tests {
             let mut adapter: Box<dyn SocketAdapter> = Box::new(first);
             for _ in 0..2 {
                 let (descriptor, snapshot) = (socket.try_clone().unwrap().into(), adapter.capture_flow().unwrap().0);
-                let Ok(ApplicationSocket::Adapter(successor, _)) = restore_flow(descriptor, &snapshot, false) else {
+                let Ok(ApplicationSocket::Adapter(successor, _)) =
+                    restore_flow(descriptor, &snapshot, false, create_origin())
+                else {
                     panic!("the flow was not restored")
                 };
                 adapter = successor;

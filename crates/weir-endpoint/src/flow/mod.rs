@@ -3,6 +3,7 @@
 mod framing;
 #[cfg(target_os = "linux")]
 mod handover;
+mod port_holds;
 mod queue;
 mod service_socket;
 
@@ -26,10 +27,13 @@ use weir_directory::Destination;
 use weir_proto::{budget::Budget, connector::FramingSizes};
 
 pub use self::framing::{FlowDecoder, FlowEvent};
-#[cfg(target_os = "linux")]
-pub(crate) use self::handover::restore_flow;
-pub(crate) use self::service_socket::open_service_socket;
 use self::{framing::HEADER_SIZE, queue::SendQueue};
+#[cfg(target_os = "linux")]
+pub(crate) use self::{handover::restore_flow, port_holds::HoldTable};
+pub(crate) use self::{
+    port_holds::PortHolds,
+    service_socket::{FlowOrigin, open_service_socket},
+};
 use crate::{Client, SocketAdapter};
 
 /// The engine has no event for a shrinking backlog, so it is asked this often while datagrams wait.

@@ -11,18 +11,28 @@ use std::{
 use futures_util::{StreamExt, stream::BoxStream};
 use socket2::{Domain, SockRef, Socket, Type};
 use tokio::{io::Interest, net::UdpSocket, time::Instant};
+use weir_directory::Name;
 use weir_transport::local_socket;
 
-use super::{FlowAdapter, FlowEvent, FlowSocket, queue::SendQueue};
+use super::{FlowAdapter, FlowEvent, FlowSocket, PortHolds, queue::SendQueue};
 use crate::{events::Addresses, pump::ApplicationSocket};
 
 /// Some servers trust a lower source port.
 const FIRST_USER_PORT: u16 = 1024;
 /// One flow's turn, after which others are served.
 const MAX_RECEIVE_COUNT: usize = 64;
+/// If other clients hold this many ports in a row, a flow takes the one whose hold ends first.
+const MAX_PORT_ATTEMPTS: usize = 8;
 
 thread_local! {
     static RECEIVE_BUFFER: RefCell<Vec<u8>> = RefCell::new(Vec::with_capacity(u16::MAX.into()));
+}
+
+/// Whom a connector's flow serves.
+#[derive(Clone)]
+pub struct FlowOrigin {
+    pub client: Name,
+    pub port_holds: Arc<PortHolds>,
 }
 
 /// The socket gets `source_port` if that is free, as behind most NATs. RTSP and SIP name that port in their messages.
@@ -31,7 +41,27 @@ pub fn open_service_socket(
     peer: SocketAddr,
     source_port: Option<u16>,
     stream_count: usize,
+    origin: &FlowOrigin,
 ) -> io::Result<ApplicationSocket> {
+    let connect = |port| {
+        let socket = connect_socket(peer, port, stream_count)?;
+        let addresses = Addresses { local: socket.local_addr()?, peer: socket.peer_addr()? };
+        io::Result::Ok((origin.port_holds.find_foreign_hold(addresses, &origin.client), socket))
+    };
+    let (mut held_until, mut socket) = connect(source_port)?;
+    for attempt in 0..MAX_PORT_ATTEMPTS {
+        let Some(ends_at) = held_until else { break };
+        let candidate = connect(None)?;
+        // Two programs with one fixed port are the likeliest to be mixed up, so a held `source_port` is never taken.
+        if attempt == 0 || candidate.0 < Some(ends_at) {
+            (held_until, socket) = candidate;
+        }
+    }
+    let (adapter, addresses) = create_adapter(socket, origin.clone())?;
+    Ok(ApplicationSocket::Adapter(Box::new(adapter), Some(addresses)))
+}
+
+fn connect_socket(peer: SocketAddr, source_port: Option<u16>, stream_count: usize) -> io::Result<std::net::UdpSocket> {
     let socket = Socket::new(Domain::for_address(peer), Type::DGRAM, None)?;
     if local_socket::is_descriptor_reserved((&socket).into(), stream_count) {
         return Err(io::Error::new(io::ErrorKind::OutOfMemory, "the last descriptors are kept for links"));
@@ -45,25 +75,32 @@ pub fn open_service_socket(
     weir_transport::tun_bypass::bind_outside_device((&socket).into(), peer.ip())?;
     socket.connect(&peer.into())?;
     socket.set_nonblocking(true)?;
-    let (adapter, addresses) = create_adapter(socket.into())?;
-    Ok(ApplicationSocket::Adapter(Box::new(adapter), Some(addresses)))
+    Ok(socket.into())
 }
 
 /// `socket` must be connected and non-blocking.
-pub(super) fn create_adapter(socket: std::net::UdpSocket) -> io::Result<(FlowAdapter, Addresses)> {
+pub(super) fn create_adapter(socket: std::net::UdpSocket, origin: FlowOrigin) -> io::Result<(FlowAdapter, Addresses)> {
     let addresses = Addresses { local: socket.local_addr()?, peer: socket.peer_addr()? };
-    Ok((FlowAdapter::new(ServiceSocket::new(UdpSocket::from_std(socket)?, addresses.peer)), addresses))
+    Ok((FlowAdapter::new(ServiceSocket::new(UdpSocket::from_std(socket)?, addresses, origin)), addresses))
 }
 
 struct ServiceSocket {
     socket: Arc<UdpSocket>,
     /// Encoded events. Unlike `poll_recv`, it also wakes for an ICMP error.
     frames: BoxStream<'static, Option<Vec<u8>>>,
+    addresses: Addresses,
+    origin: FlowOrigin,
+}
+
+impl Drop for ServiceSocket {
+    fn drop(&mut self) {
+        self.origin.port_holds.hold_port(self.addresses, self.origin.client.clone());
+    }
 }
 
 impl ServiceSocket {
-    fn new(socket: UdpSocket, peer: SocketAddr) -> Self {
-        let socket = Arc::new(socket);
+    fn new(socket: UdpSocket, addresses: Addresses, origin: FlowOrigin) -> Self {
+        let (socket, peer) = (Arc::new(socket), addresses.peer);
         let frames = futures_util::stream::unfold(socket.clone(), move |socket| async move {
             let receive_frame = || {
                 RECEIVE_BUFFER.with_borrow_mut(|buffer| {
@@ -80,7 +117,7 @@ impl ServiceSocket {
             let result = socket.async_io(Interest::READABLE | Interest::ERROR, receive_frame).await;
             Some((result.unwrap_or_else(encode_error), socket))
         });
-        Self { socket, frames: frames.boxed() }
+        Self { socket, frames: frames.boxed(), addresses, origin }
     }
 }
 
@@ -113,8 +150,25 @@ impl FlowSocket for ServiceSocket {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use super::*;
+
+    pub fn create_origin() -> FlowOrigin {
+        FlowOrigin { client: "laptop".parse().unwrap(), port_holds: Arc::default() }
+    }
+
+    #[tokio::test]
+    async fn port_that_the_kernel_selects_is_checked_against_the_holds() {
+        let (origin, service) = (create_origin(), std::net::UdpSocket::bind("127.0.0.1:0").unwrap());
+        let peer = service.local_addr().unwrap();
+        for port in (0..=u16::MAX).step_by(16) {
+            origin.port_holds.hold_port(Addresses { local: (peer.ip(), port).into(), peer }, "other".parse().unwrap());
+        }
+        for _ in 0..200 {
+            let port = open_service_socket(peer, None, 0, &origin).unwrap().get_addresses().unwrap().local.port();
+            assert_ne!(port % 16, 0);
+        }
+    }
 
     #[tokio::test]
     async fn datagram_that_precedes_the_connect_is_delivered_only_from_the_peer() {
@@ -124,7 +178,8 @@ mod tests {
         socket.peek_from(&mut [0; 16]).unwrap();
         socket.connect(peer_address).and_then(|()| socket.set_nonblocking(true)).unwrap();
         peer.send_to(b"reply", address).unwrap();
-        let frames = ServiceSocket::new(UdpSocket::from_std(socket).unwrap(), peer_address).frames;
+        let addresses = Addresses { local: address, peer: peer_address };
+        let frames = &mut ServiceSocket::new(UdpSocket::from_std(socket).unwrap(), addresses, create_origin()).frames;
         assert_eq!(frames.filter_map(std::future::ready).next().await, FlowEvent::Datagram(b"reply").encode());
     }
 }

@@ -16,7 +16,7 @@ use weir_proto::{
 };
 
 use super::{Application, ApplicationSocket, Attachment, Owner, PumpContext, StreamPump};
-use crate::flow::restore_flow;
+use crate::flow::{FlowOrigin, restore_flow};
 
 impl StreamPump {
     /// Returns `None` unless the stream has a TCP or UDP socket. The descriptor is valid until the pump is next served.
@@ -52,9 +52,13 @@ impl StreamPump {
         context: &PumpContext,
         (key, stream): (StreamKey, &StreamSnapshot),
         (snapshot, descriptor): (&SocketSnapshot, OwnedFd),
+        create_origin: impl FnOnce() -> Option<FlowOrigin>,
     ) -> io::Result<Option<Arc<FramingSizes>>> {
         let socket = match &snapshot.flow {
-            Some(flow) => restore_flow(descriptor, flow, snapshot.has_sent_fin)?,
+            Some(flow) => {
+                let origin = create_origin().ok_or_else(|| io::Error::other("the flow's stream has no client"))?;
+                restore_flow(descriptor, flow, snapshot.has_sent_fin, origin)?
+            }
             None => {
                 ApplicationSocket::with_peer_address(TcpStream::from_std(descriptor.into())?, snapshot.peer_address)
             }

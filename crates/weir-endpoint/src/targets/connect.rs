@@ -19,7 +19,11 @@ use weir_proto::connector::AddressPolicy;
 use weir_transport::{Address, Resolver, local_socket, platform};
 
 use super::{AllowedNetwork, PortShortages, Target, is_refusal};
-use crate::{events::Addresses, flow::open_service_socket, pump::ApplicationSocket};
+use crate::{
+    events::Addresses,
+    flow::{FlowOrigin, open_service_socket},
+    pump::ApplicationSocket,
+};
 
 /// The connection attempt delay of RFC 8305.
 const ATTEMPT_DELAY: Duration = Duration::from_millis(250);
@@ -117,9 +121,10 @@ impl TargetDialer {
         policy: Option<AddressPolicy>,
         source_port: Option<u16>,
         stream_count: usize,
+        origin: &FlowOrigin,
     ) -> Result<ApplicationSocket, ConnectError> {
         let addresses = self.resolve_target(target, policy).await?;
-        let open_socket = |&address| open_service_socket(address, source_port, stream_count);
+        let open_socket = |&address| open_service_socket(address, source_port, stream_count, origin);
         Ok(addresses[1..].iter().fold(open_socket(&addresses[0]), |result, it| result.or_else(|_| open_socket(it)))?)
     }
 

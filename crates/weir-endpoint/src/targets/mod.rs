@@ -18,11 +18,11 @@ use std::{
 };
 
 use parking_lot::{Mutex, RwLock};
-use weir_directory::{Destination, Directory, Name, Protocol, RecordType, Service, ServiceHealth, TargetAddress};
+use weir_directory::{Directory, Name, Protocol, RecordType, Service, ServiceHealth, TargetAddress};
 use weir_proto::{
     Instant,
     connector::{AddressPolicy, ConnectorSession, ConnectorShared, DialedAddress, ExclusionScope, ServiceLimits},
-    endpoint::StreamKey,
+    endpoint::{StreamKey, StreamReport},
     wire::Reason,
 };
 use weir_transport::Resolver;
@@ -39,6 +39,7 @@ use self::{
 };
 use crate::{
     BackgroundRuntime,
+    flow::{FlowOrigin, PortHolds},
     pump::{ApplicationSocket, Attachment, AttemptAddresses, ConnectFuture, Owner},
 };
 
@@ -90,6 +91,7 @@ pub(crate) struct Targets {
     resolver: Arc<Resolver>,
     requested_names: RequestedNames,
     port_shortages: Arc<PortShortages>,
+    pub port_holds: Arc<PortHolds>,
     /// The services that have been reported as having no target.
     unconfigured_services: Mutex<BTreeSet<Name>>,
     /// For probes.
@@ -148,6 +150,7 @@ impl Targets {
             resolver,
             requested_names,
             port_shortages,
+            port_holds: Arc::default(),
             unconfigured_services,
             runtime,
         })
@@ -218,10 +221,10 @@ impl Targets {
     /// Returns the reason if the stream must be refused.
     pub fn create_connect(
         &self,
-        service: &Name,
-        destination: Option<&Destination>,
+        stream: &StreamReport,
         policy: Option<AddressPolicy>,
     ) -> Result<(ConnectFuture, AttemptAddresses), Reason> {
+        let (service, destination) = (&stream.service, stream.destination.as_ref());
         let table = self.table.read();
         let ServiceTarget { entry, address, dialer, .. } =
             table.services.get(service).ok_or(Reason::ServiceNotConfigured)?;
@@ -246,8 +249,12 @@ impl Targets {
         let address = address.ok_or(if is_own_name { Reason::ServiceNotConfigured } else { Reason::UnknownService })?;
         let (stream_count, addresses) = (self.connector.count_open_streams(), AttemptAddresses::default());
         if let Some(source_port) = destination.filter(|it| it.protocol == Protocol::Udp).map(|it| it.source_port) {
+            let origin = self.create_flow_origin(stream).ok_or(Reason::UnknownService)?;
             let open_flow = async move {
-                Ok(Attachment::new(dialer.open_flow(&address, policy, source_port, stream_count).await?, owner))
+                Ok(Attachment::new(
+                    dialer.open_flow(&address, policy, source_port, stream_count, &origin).await?,
+                    owner,
+                ))
             };
             return Ok((Box::pin(open_flow), addresses));
         }
@@ -259,6 +266,10 @@ impl Targets {
             Ok(Attachment { socket_error: error, ..Attachment::new(socket, owner) })
         });
         Ok((future, addresses))
+    }
+
+    pub fn create_flow_origin(&self, stream: &StreamReport) -> Option<FlowOrigin> {
+        Some(FlowOrigin { client: stream.peer.clone()?, port_holds: self.port_holds.clone() })
     }
 
     /// One of a service's several hosts or ports says nothing about the others, so it is ignored.

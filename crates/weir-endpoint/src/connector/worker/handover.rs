@@ -9,7 +9,7 @@ use weir_proto::{
 };
 
 use super::{ConnectorWorker, SessionSockets};
-use crate::connector::HandoverError;
+use crate::{connector::HandoverError, flow::PortHolds};
 
 impl ConnectorWorker {
     /// Handles this worker's pending events, so that each stream's end and each finished connect is logged by one process.
@@ -23,6 +23,10 @@ impl ConnectorWorker {
 
     pub fn node(&mut self) -> &mut Connector {
         &mut self.node
+    }
+
+    pub fn get_port_holds(&self) -> &PortHolds {
+        &self.targets.port_holds
     }
 
     /// Appends the session's sockets to `descriptors`.
@@ -56,7 +60,14 @@ impl ConnectorWorker {
                 let key = session.find_stream(stream.index).expect("each stream of the snapshot was restored");
                 if let Some(socket) = &stream.socket {
                     let descriptor = descriptors.next().ok_or(SnapshotError::Invalid("number of sockets"))?;
-                    let sizes = sockets.pump.restore_socket(&self.context, (key, stream), (socket, descriptor))?;
+                    let create_origin =
+                        || self.targets.create_flow_origin(&*session.engine().describe_stream(now, key)?);
+                    let sizes = sockets.pump.restore_socket(
+                        &self.context,
+                        (key, stream),
+                        (socket, descriptor),
+                        create_origin,
+                    )?;
                     sizes.into_iter().for_each(|sizes| session.set_framing_sizes(key, sizes));
                     socket.peer_address.inspect(|&address| self.targets.watch_address(now, session, key, address));
                 } else if stream.phase == PhaseSnapshot::Open {

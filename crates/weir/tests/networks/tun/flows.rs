@@ -310,6 +310,33 @@ fn flow_that_only_receives_survives_upgrades_with_its_source_port() {
 }
 
 #[test]
+fn source_port_of_an_ended_flow_passes_only_to_the_same_client() {
+    require_lab!();
+    let (deployment, client) = start_site();
+    let (connector, other) = (&deployment.connector, deployment.start_client("other"));
+    let log = start_echo(&connector.host, "10.20.0.1:80");
+    let upgrade_connector = || read_output(&mut connector.create_command(&["connector", "upgrade"]));
+    let mut flow_count = 0;
+    let mut run_flow = |client: &HostedNode, is_upgraded: bool| {
+        let mut application = Application::associate(client, "app.corp.example", 80);
+        let socket = client.host.run(|| UdpSocket::bind("0.0.0.0:5004").unwrap());
+        socket.connect(application.socket.peer_addr().unwrap()).unwrap();
+        application.socket = socket;
+        application.assert_echo(b"play");
+        is_upgraded.then(upgrade_connector);
+        drop(application);
+        flow_count += 1;
+        connector.wait_for_events("stream_closed", flow_count);
+        log.try_iter().last().unwrap().0.port()
+    };
+    assert_eq!(run_flow(&client, true), 5004);
+    assert_ne!(run_flow(&other, false), 5004);
+    upgrade_connector();
+    assert_ne!(run_flow(&other, false), 5004);
+    assert_eq!(run_flow(&client, false), 5004);
+}
+
+#[test]
 fn full_table_replaces_the_idlest_flow_and_not_one_that_waits_for_its_reply() {
     require_lab!();
     let (deployment, client) = start_site();
