@@ -32,7 +32,7 @@ fn get_frame_size(bytes: &[u8]) -> usize {
     HEADER_SIZE + usize::from(size.filter(|&size| size != UNREACHABLE_SIZE).unwrap_or(0))
 }
 
-fn decode_frame(frame: &[u8]) -> FlowEvent<'_> {
+pub(super) fn decode_frame(frame: &[u8]) -> FlowEvent<'_> {
     if frame == UNREACHABLE_SIZE.to_be_bytes() {
         FlowEvent::Unreachable
     } else {

@@ -14,7 +14,8 @@ use crate::pump::ApplicationSocket;
 impl FlowState {
     pub(super) fn capture_flow(&self) -> Option<(FlowSnapshot, RawFd)> {
         // `is_finished` equals the socket's `has_sent_fin`.
-        let Self { socket, queue, decoder, waker: _, timer: _, is_finished: _, framing_sizes: _ } = self;
+        let Self { socket, queue, decoder, paced_output: _, waker: _, timer: _, is_finished: _, framing_sizes: _ } =
+            self;
         let [received_part, unsent_part] =
             [decoder.get_partial_frame(), queue.get_unsent_part()].map(|part| part.to_vec().into());
         Some((FlowSnapshot { received_part, unsent_part }, socket.get_descriptor()?))

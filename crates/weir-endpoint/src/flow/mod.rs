@@ -3,6 +3,7 @@
 mod framing;
 #[cfg(target_os = "linux")]
 mod handover;
+mod pacer;
 mod port_holds;
 mod queue;
 mod service_socket;
@@ -70,6 +71,8 @@ struct FlowState {
     socket: Box<dyn FlowSocket>,
     queue: SendQueue,
     decoder: FlowDecoder,
+    /// What waits for the socket, while the service has a rate limit.
+    paced_output: Option<Box<SendQueue>>,
     waker: Option<Waker>,
     timer: Option<Pin<Box<Sleep>>>,
     /// The stream ends after the queued datagrams.
@@ -87,6 +90,7 @@ impl FlowAdapter {
             socket: Box::new(socket),
             queue,
             decoder,
+            paced_output: None,
             waker,
             timer,
             is_finished: false,
@@ -113,16 +117,31 @@ impl SocketAdapter for FlowAdapter {
     fn record_backlog(&self, unsent_size: usize, is_open: bool) {
         let queue = &mut self.0.lock().queue;
         queue.record_backlog(Instant::now(), unsent_size, is_open);
-        if queue.drop_count > 0 {
-            DROP_COUNT.fetch_add(std::mem::take(&mut queue.drop_count), Relaxed);
+        queue.report_drops();
+    }
+
+    fn set_output_paced(&self, is_paced: bool) -> bool {
+        let state = &mut *self.0.lock();
+        if !is_paced {
+            state.release_output(usize::MAX);
+            state.paced_output = None;
+        } else if state.paced_output.is_none() {
+            let output = state.paced_output.insert(Box::default());
+            output.reservation = state.queue.reservation.as_ref().map(|it| it.budget().create_reservation());
         }
+        is_paced
+    }
+
+    fn release_output(&self, allowance: usize) -> (usize, bool) {
+        let state = &mut *self.0.lock();
+        (state.release_output(allowance), state.paced_output.as_ref().is_some_and(|it| !it.is_empty()))
     }
 
     fn poll_read(&self, context: &mut Context<'_>, buffer: &mut [u8]) -> Poll<io::Result<usize>> {
-        let FlowState { queue, timer, is_finished, framing_sizes, .. } = &mut *self.0.lock();
+        let FlowState { queue, paced_output, timer, is_finished, framing_sizes, .. } = &mut *self.0.lock();
         let size = queue.take_bytes(buffer);
         framing_sizes.sent.fetch_add(std::mem::take(&mut queue.taken_count) * HEADER_SIZE as u64, Relaxed);
-        if size > 0 || (queue.is_empty() && *is_finished) {
+        if size > 0 || (queue.is_empty() && *is_finished && paced_output.as_ref().is_none_or(|it| it.is_empty())) {
             return Poll::Ready(Ok(size));
         }
         timer.take_if(|_| queue.is_empty());
@@ -135,10 +154,13 @@ impl SocketAdapter for FlowAdapter {
     }
 
     fn poll_write(&self, _: &mut Context<'_>, data: &[u8]) -> Poll<io::Result<usize>> {
-        let FlowState { socket, queue, decoder, framing_sizes, .. } = &mut *self.0.lock();
+        let FlowState { socket, queue, decoder, paced_output, framing_sizes, .. } = &mut *self.0.lock();
         decoder.decode_events(data, |event| {
             framing_sizes.received.fetch_add(HEADER_SIZE as u64, Relaxed);
-            socket.deliver_event(event, queue);
+            match paced_output {
+                Some(output) => event.encode().into_iter().for_each(|frame| output.push_frame(Instant::now(), frame)),
+                None => socket.deliver_event(event, queue),
+            }
         });
         Poll::Ready(Ok(data.len()))
     }

@@ -3,7 +3,7 @@
 //! What the stream has taken cannot be dropped. So it may hold only as many unsent bytes as it has recently sent within
 //! `BACKLOG_TIME`, and the excess of a sender that is too fast ages here.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{collections::VecDeque, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use tokio::time::Instant;
 use weir_proto::budget::Reservation;
@@ -40,7 +40,7 @@ pub(super) struct SendQueue {
     sent_average: Option<(f64, Instant)>,
     /// Datagrams wait without ageing until the service has accepted, since a first query would otherwise always be lost.
     is_open: bool,
-    pub drop_count: u64,
+    drop_count: u64,
     /// The frames that the stream has begun to take since the caller last reset it.
     pub taken_count: u64,
 }
@@ -90,6 +90,32 @@ impl SendQueue {
             if self.filled_at.is_some_and(|it| now - it > OVERLOAD_TIME) { MAX_OVERLOAD_AGE } else { MAX_AGE };
         while self.is_open && self.drop_oldest_if(|time| now - time > max_age) {}
         self.reserve_memory();
+    }
+
+    pub fn report_drops(&mut self) {
+        if self.drop_count > 0 {
+            super::DROP_COUNT.fetch_add(std::mem::take(&mut self.drop_count), Relaxed);
+        }
+    }
+
+    /// Spends up to `allowance` on the first frames, calls `deliver` with each that is complete, and returns what it
+    /// has spent. The next frame counts as begun, so a flow whose turns are over `MAX_AGE` apart does not starve.
+    pub fn release_frames(&mut self, allowance: usize, mut deliver: impl FnMut(&[u8])) -> usize {
+        let mut size = 0;
+        while let Some((_, frame)) = self.frames.front() {
+            let taken_size = self.taken_size.get_or_insert(0);
+            let part_size = (frame.len() - *taken_size).min(allowance - size);
+            (*taken_size, size) = (*taken_size + part_size, size + part_size);
+            if *taken_size < frame.len() {
+                return size;
+            }
+            deliver(frame);
+            (self.cost, self.taken_size) = (self.cost - frame.len() - FRAME_OVERHEAD, None);
+            self.frames.pop_front();
+        }
+        self.frames.shrink_to(16);
+        self.reserve_memory();
+        size
     }
 
     /// Fills `buffer` as far as the stream may take more, and returns the size.

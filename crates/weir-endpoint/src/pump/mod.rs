@@ -31,7 +31,10 @@ use weir_proto::{
 };
 use weir_runtime::{Clock, ReadyQueue, TokenWaker};
 
-use self::{application::Application, receive_buffer::ReceiveBuffer};
+use self::{
+    application::{Application, Progress},
+    receive_buffer::ReceiveBuffer,
+};
 pub(crate) use self::{
     attachment::{Attachment, Owner},
     pipe::Pipe,
@@ -323,14 +326,27 @@ impl StreamPump {
         let (now, limits) = (context.clock.now(), &mut context.rate_limits);
         let service = application.rate_limited_service.as_ref();
         let allowances = service.and_then(|it| limits.take_allowances(now, it, &mut application.rate_turns, max_size));
-        let progress = application.transfer(engine, now, key, allowances.unwrap_or([max_size; 2]));
+        let [read_limit, write_limit] = allowances.unwrap_or([max_size; 2]);
+        let is_paced = matches!(
+            &application.connection.socket,
+            ApplicationSocket::Adapter(adapter, _) if service.is_some() && adapter.set_output_paced(allowances.is_some())
+        );
+        let mut progress =
+            application.transfer(engine, now, key, [read_limit, if is_paced { max_size } else { write_limit }]);
+        let byte_count = progress.iter().map(|progress| progress.byte_count).sum();
+        let has_unpaced_output = is_paced && progress[1].has_more;
+        if is_paced && let ApplicationSocket::Adapter(adapter, _) = &application.connection.socket {
+            let (byte_count, has_more) = adapter.release_output(write_limit);
+            progress[1] = Progress { byte_count, has_more };
+        }
         if let Some((allowances, service)) = allowances.zip(application.rate_limited_service.as_ref()) {
             let waker = application.waker.context().waker();
             let client = engine.describe_stream(now, key).and_then(|report| report.peer);
             limits.settle_transfer((service, &client), &mut application.rate_turns, (allowances, progress), waker);
-        } else if progress.iter().any(|progress| progress.has_more) {
+        }
+        if has_unpaced_output || (allowances.is_none() && progress.iter().any(|progress| progress.has_more)) {
             self.queue_bulk(key);
         }
-        progress.iter().map(|progress| progress.byte_count).sum()
+        byte_count
     }
 }

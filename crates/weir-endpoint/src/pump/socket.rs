@@ -32,6 +32,15 @@ pub trait SocketAdapter: Send {
     fn start_transfer(&self, context: &Context<'_>, confirmed_offset: u64, is_confirmation_current: bool);
     /// Follows each [`Self::start_transfer`], with the input that the stream has taken and not yet sent.
     fn record_backlog(&self, _unsent_size: usize, _is_open: bool) {}
+    /// Tells whether the stream has a rate limit. If it returns `true`, the adapter takes all output at once, and
+    /// delivers it or drops it in [`Self::release_output`].
+    fn set_output_paced(&self, _is_paced: bool) -> bool {
+        false
+    }
+    /// Delivers up to `allowance` bytes of paced output. Returns their number, and whether more is waiting.
+    fn release_output(&self, _allowance: usize) -> (usize, bool) {
+        (0, false)
+    }
     /// Offers the budget for buffers outside the engine, before the first transfer.
     fn set_budget(&self, _: &weir_proto::budget::Budget) {}
     /// Must ask the kernel, even if the runtime has not seen the socket become readable.

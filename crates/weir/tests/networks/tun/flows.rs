@@ -337,6 +337,28 @@ fn source_port_of_an_ended_flow_passes_only_to_the_same_client() {
 }
 
 #[test]
+fn datagrams_beyond_a_rate_limit_are_dropped_instead_of_queued() {
+    require_lab!();
+    let (deployment, client) = start_site();
+    // One datagram takes a second, so the queue of the burst would outlast `TIMEOUT`.
+    deployment.connector.add_settings("connector.services.app.rate_limit = '8kbit'");
+    allow_networks(&deployment, "['10.20.0.0/16']");
+    let log = start_echo(&deployment.connector.host, "10.20.0.1:80");
+    let application = Application::associate(&client, "app.corp.example", 80);
+    application.assert_echo(b"open");
+    for _ in 0..100 {
+        application.send_datagram(&[0; 1000]);
+        thread::sleep(Duration::from_millis(10));
+    }
+    let mut burst_count = 0;
+    wait_until("a datagram that follows the burst arrives", || {
+        application.send_datagram(b"last");
+        log.try_iter().inspect(|(_, data)| burst_count += usize::from(data.len() == 1000)).any(|it| it.1 == b"last")
+    });
+    assert!((1..30).contains(&burst_count), "burst_count = {burst_count}");
+}
+
+#[test]
 fn full_table_replaces_the_idlest_flow_and_not_one_that_waits_for_its_reply() {
     require_lab!();
     let (deployment, client) = start_site();
