@@ -138,7 +138,7 @@ impl SessionSockets {
         &mut self,
         session: &mut ConnectorSession,
         context: &mut PumpContext,
-        targets: &Targets,
+        targets: &Arc<Targets>,
         thread_index: u8,
     ) -> bool {
         let mut has_had_events = false;
@@ -161,7 +161,7 @@ impl SessionSockets {
         &mut self,
         session: &mut ConnectorSession,
         now: Instant,
-        targets: &Targets,
+        targets: &Arc<Targets>,
         (key, thread_index): (StreamKey, u8),
         delay: Option<Duration>,
     ) {
@@ -181,7 +181,7 @@ impl SessionSockets {
         &mut self,
         session: &mut ConnectorSession,
         context: &mut PumpContext,
-        targets: &Targets,
+        targets: &Arc<Targets>,
         result: ConnectResult,
     ) {
         let (ConnectResult { key, service, socket, thread_index }, now) = (result, context.clock.now());

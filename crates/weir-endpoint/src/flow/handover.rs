@@ -13,7 +13,7 @@ use crate::pump::ApplicationSocket;
 
 impl FlowState {
     pub(super) fn capture_flow(&self) -> Option<(FlowSnapshot, RawFd)> {
-        // `is_finished` equals the socket's `has_sent_fin`.
+        // `is_finished` follows from the socket's FINs.
         let Self { socket, queue, decoder, paced_output: _, waker: _, timer: _, is_finished: _, framing_sizes: _ } =
             self;
         let [received_part, unsent_part] =
@@ -26,14 +26,14 @@ impl FlowState {
 pub fn restore_flow(
     descriptor: OwnedFd,
     snapshot: &FlowSnapshot,
-    has_sent_fin: bool,
+    has_fin: bool,
     origin: FlowOrigin,
 ) -> io::Result<ApplicationSocket> {
     let (adapter, addresses) = create_adapter(descriptor.into(), origin)?;
     {
         let FlowState { queue, decoder, is_finished, .. } = &mut *adapter.0.lock();
         decoder.decode_events(&snapshot.received_part, |_| {});
-        (*queue, *is_finished) = (SendQueue::from_unsent_part(Instant::now(), &snapshot.unsent_part), has_sent_fin);
+        (*queue, *is_finished) = (SendQueue::from_unsent_part(Instant::now(), &snapshot.unsent_part), has_fin);
     }
     Ok(ApplicationSocket::Adapter(Box::new(adapter), Some(addresses)))
 }

@@ -1,5 +1,6 @@
 //! UDP flows. Each is a stream of framed datagrams, and so has a stream's policy, limits, shares, log lines and failover.
 
+mod address_review;
 mod framing;
 #[cfg(target_os = "linux")]
 mod handover;
@@ -60,6 +61,10 @@ trait FlowSocket: Send {
     fn deliver_event(&mut self, event: FlowEvent<'_>, queue: &mut SendQueue);
     /// Moves what has arrived to `queue`. The waker of `context` asks for another call.
     fn receive_events(&mut self, _: &mut Context<'_>, _: &mut SendQueue) {}
+    /// Returns whether the flow should end, so that the next one gets another address.
+    fn poll_outdated(&mut self, _: &mut Context<'_>) -> bool {
+        false
+    }
     /// Only a connector's flow has a socket of its own.
     #[cfg(target_os = "linux")]
     fn get_descriptor(&self) -> Option<std::os::fd::RawFd> {
@@ -138,7 +143,8 @@ impl SocketAdapter for FlowAdapter {
     }
 
     fn poll_read(&self, context: &mut Context<'_>, buffer: &mut [u8]) -> Poll<io::Result<usize>> {
-        let FlowState { queue, paced_output, timer, is_finished, framing_sizes, .. } = &mut *self.0.lock();
+        let FlowState { socket, queue, paced_output, timer, is_finished, framing_sizes, .. } = &mut *self.0.lock();
+        *is_finished = *is_finished || socket.poll_outdated(context);
         let size = queue.take_bytes(buffer);
         framing_sizes.sent.fetch_add(std::mem::take(&mut queue.taken_count) * HEADER_SIZE as u64, Relaxed);
         if size > 0 || (queue.is_empty() && *is_finished && paced_output.as_ref().is_none_or(|it| it.is_empty())) {

@@ -14,7 +14,12 @@ use tokio::{io::Interest, net::UdpSocket, time::Instant};
 use weir_directory::Name;
 use weir_transport::local_socket;
 
-use super::{FlowAdapter, FlowEvent, FlowSocket, PortHolds, queue::SendQueue};
+use super::{
+    FlowAdapter, FlowEvent, FlowSocket, PortHolds,
+    address_review::{AddressCheck, AddressReview},
+    framing::decode_frame,
+    queue::SendQueue,
+};
 use crate::{events::Addresses, pump::ApplicationSocket};
 
 /// Some servers trust a lower source port.
@@ -33,6 +38,7 @@ thread_local! {
 pub struct FlowOrigin {
     pub client: Name,
     pub port_holds: Arc<PortHolds>,
+    pub check_address: AddressCheck,
 }
 
 /// The socket gets `source_port` if that is free, as behind most NATs. RTSP and SIP name that port in their messages.
@@ -90,6 +96,7 @@ struct ServiceSocket {
     frames: BoxStream<'static, Option<Vec<u8>>>,
     addresses: Addresses,
     origin: FlowOrigin,
+    review: AddressReview,
 }
 
 impl Drop for ServiceSocket {
@@ -117,7 +124,15 @@ impl ServiceSocket {
             let result = socket.async_io(Interest::READABLE | Interest::ERROR, receive_frame).await;
             Some((result.unwrap_or_else(encode_error), socket))
         });
-        Self { socket, frames: frames.boxed(), addresses, origin }
+        Self { socket, frames: frames.boxed(), addresses, origin, review: AddressReview::default() }
+    }
+
+    fn queue_frame(&mut self, frame: Vec<u8>, queue: &mut SendQueue) {
+        match decode_frame(&frame) {
+            FlowEvent::Datagram(_) => self.review.record_reply(),
+            FlowEvent::Unreachable => self.review.record_error(),
+        }
+        queue.push_frame(Instant::now(), frame);
     }
 }
 
@@ -128,19 +143,23 @@ fn encode_error(error: io::Error) -> Option<Vec<u8>> {
 
 impl FlowSocket for ServiceSocket {
     fn deliver_event(&mut self, event: FlowEvent<'_>, queue: &mut SendQueue) {
-        if let FlowEvent::Datagram(data) = event
-            && let Some(frame) = SockRef::from(&*self.socket).send(data).err().and_then(encode_error)
-        {
-            queue.push_frame(Instant::now(), frame);
+        let FlowEvent::Datagram(data) = event else { return };
+        self.review.record_datagram();
+        if let Some(frame) = SockRef::from(&*self.socket).send(data).err().and_then(encode_error) {
+            self.queue_frame(frame, queue);
         }
     }
 
     fn receive_events(&mut self, context: &mut Context<'_>, queue: &mut SendQueue) {
         for _ in 0..MAX_RECEIVE_COUNT {
             let Poll::Ready(Some(frame)) = self.frames.poll_next_unpin(context) else { return };
-            frame.into_iter().for_each(|frame| queue.push_frame(Instant::now(), frame));
+            frame.into_iter().for_each(|frame| self.queue_frame(frame, queue));
         }
         context.waker().wake_by_ref();
+    }
+
+    fn poll_outdated(&mut self, context: &mut Context<'_>) -> bool {
+        self.review.poll_outdated(context, |has_failed| (self.origin.check_address)(self.addresses.peer, has_failed))
     }
 
     #[cfg(target_os = "linux")]
@@ -154,7 +173,8 @@ pub(super) mod tests {
     use super::*;
 
     pub fn create_origin() -> FlowOrigin {
-        FlowOrigin { client: "laptop".parse().unwrap(), port_holds: Arc::default() }
+        let check_address: AddressCheck = Arc::new(|_, _| Box::pin(std::future::ready(false)));
+        FlowOrigin { client: "laptop".parse().unwrap(), port_holds: Arc::default(), check_address }
     }
 
     #[tokio::test]

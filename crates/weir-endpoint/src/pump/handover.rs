@@ -57,7 +57,7 @@ impl StreamPump {
         let socket = match &snapshot.flow {
             Some(flow) => {
                 let origin = create_origin().ok_or_else(|| io::Error::other("the flow's stream has no client"))?;
-                restore_flow(descriptor, flow, snapshot.has_sent_fin, origin)?
+                restore_flow(descriptor, flow, snapshot.has_sent_fin || snapshot.has_read_fin, origin)?
             }
             None => {
                 ApplicationSocket::with_peer_address(TcpStream::from_std(descriptor.into())?, snapshot.peer_address)

@@ -18,7 +18,7 @@ use weir_directory::TargetAddress;
 use weir_proto::connector::AddressPolicy;
 use weir_transport::{Address, Resolver, local_socket, platform};
 
-use super::{AllowedNetwork, PortShortages, Target, is_refusal};
+use super::{AllowedNetwork, FlowFailures, PortShortages, Target, is_refusal};
 use crate::{
     events::Addresses,
     flow::{FlowOrigin, open_service_socket},
@@ -113,18 +113,22 @@ impl TargetDialer {
         timeout(self.target.connect_timeout, connect).await.map_err(io::Error::from)?
     }
 
-    /// UDP has no handshake to race, so the flow takes the first address that has a route. `stream_count` is as in
-    /// [`Purpose::Stream`].
+    /// UDP has no handshake to race, so the flow takes the first address that has a route, in the order of `failures`.
+    /// `stream_count` is as in [`Purpose::Stream`].
     pub async fn open_flow(
         &self,
         target: &TargetAddress,
         policy: Option<AddressPolicy>,
         source_port: Option<u16>,
         stream_count: usize,
-        origin: &FlowOrigin,
+        (origin, failures): (&FlowOrigin, &FlowFailures),
     ) -> Result<ApplicationSocket, ConnectError> {
-        let addresses = self.resolve_target(target, policy).await?;
-        let open_socket = |&address| open_service_socket(address, source_port, stream_count, origin);
+        let mut addresses = self.resolve_target(target, policy).await?;
+        failures.sort_addresses(&mut addresses);
+        let open_socket = |&address| {
+            open_service_socket(address, source_port, stream_count, origin)
+                .inspect_err(|_| failures.record_failure(address))
+        };
         Ok(addresses[1..].iter().fold(open_socket(&addresses[0]), |result, it| result.or_else(|_| open_socket(it)))?)
     }
 
@@ -138,7 +142,7 @@ impl TargetDialer {
     }
 
     /// Returns the allowed addresses of `target`, in the order in which to try them. There is at least one.
-    async fn resolve_target(
+    pub async fn resolve_target(
         &self,
         target: &TargetAddress,
         policy: Option<AddressPolicy>,

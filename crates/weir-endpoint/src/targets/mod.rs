@@ -1,6 +1,7 @@
 //! The connector's connections to its services, and their health.
 
 mod connect;
+mod flow_addresses;
 mod health;
 mod lookup;
 mod networks;
@@ -17,8 +18,9 @@ use std::{
     time::Duration,
 };
 
+use futures_util::future::BoxFuture;
 use parking_lot::{Mutex, RwLock};
-use weir_directory::{Directory, Name, Protocol, RecordType, Service, ServiceHealth, TargetAddress};
+use weir_directory::{Destination, Directory, Name, Protocol, RecordType, Service, ServiceHealth, TargetAddress};
 use weir_proto::{
     Instant,
     connector::{AddressPolicy, ConnectorSession, ConnectorShared, DialedAddress, ExclusionScope, ServiceLimits},
@@ -31,6 +33,7 @@ pub(crate) use self::connect::ConnectError;
 pub use self::networks::AllowedNetwork;
 use self::{
     connect::{Purpose, ServiceSocket, TargetDialer},
+    flow_addresses::FlowFailures,
     health::HealthMonitor,
     lookup::TargetLookup,
     port_shortages::{PORT_RETRY_INTERVAL, PortShortages},
@@ -92,6 +95,7 @@ pub(crate) struct Targets {
     requested_names: RequestedNames,
     port_shortages: Arc<PortShortages>,
     pub port_holds: Arc<PortHolds>,
+    flow_failures: Arc<FlowFailures>,
     /// The services that have been reported as having no target.
     unconfigured_services: Mutex<BTreeSet<Name>>,
     /// For probes.
@@ -151,6 +155,7 @@ impl Targets {
             requested_names,
             port_shortages,
             port_holds: Arc::default(),
+            flow_failures: Arc::default(),
             unconfigured_services,
             runtime,
         })
@@ -220,7 +225,7 @@ impl Targets {
 
     /// Returns the reason if the stream must be refused.
     pub fn create_connect(
-        &self,
+        self: &Arc<Self>,
         stream: &StreamReport,
         policy: Option<AddressPolicy>,
     ) -> Result<(ConnectFuture, AttemptAddresses), Reason> {
@@ -250,9 +255,10 @@ impl Targets {
         let (stream_count, addresses) = (self.connector.count_open_streams(), AttemptAddresses::default());
         if let Some(source_port) = destination.filter(|it| it.protocol == Protocol::Udp).map(|it| it.source_port) {
             let origin = self.create_flow_origin(stream).ok_or(Reason::UnknownService)?;
+            let failures = self.flow_failures.clone();
             let open_flow = async move {
                 Ok(Attachment::new(
-                    dialer.open_flow(&address, policy, source_port, stream_count, &origin).await?,
+                    dialer.open_flow(&address, policy, source_port, stream_count, (&origin, &failures)).await?,
                     owner,
                 ))
             };
@@ -268,8 +274,34 @@ impl Targets {
         Ok((future, addresses))
     }
 
-    pub fn create_flow_origin(&self, stream: &StreamReport) -> Option<FlowOrigin> {
-        Some(FlowOrigin { client: stream.peer.clone()?, port_holds: self.port_holds.clone() })
+    pub fn create_flow_origin(self: &Arc<Self>, stream: &StreamReport) -> Option<FlowOrigin> {
+        let (targets, service, destination) =
+            (Arc::downgrade(self), stream.service.clone(), stream.destination.clone());
+        let check_address = Arc::new(move |peer, has_failed| {
+            let check = targets
+                .upgrade()
+                .and_then(|it| it.create_address_check(&service, destination.as_ref(), peer, has_failed));
+            check.unwrap_or_else(|| Box::pin(std::future::ready(false)))
+        });
+        Some(FlowOrigin { client: stream.peer.clone()?, port_holds: self.port_holds.clone(), check_address })
+    }
+
+    /// See [`FlowFailures::review_address`]. A flow stays if a new one would find no address.
+    fn create_address_check(
+        &self,
+        service: &Name,
+        destination: Option<&Destination>,
+        peer: SocketAddr,
+        has_failed: bool,
+    ) -> Option<BoxFuture<'static, bool>> {
+        let table = self.table.read();
+        let ServiceTarget { entry, address, dialer, .. } = table.services.get(service)?;
+        let address = entry.select_address(service, address.as_ref(), destination)?;
+        let (dialer, failures) = (dialer.clone(), self.flow_failures.clone());
+        Some(Box::pin(async move {
+            let result = dialer.resolve_target(&address, None).await;
+            result.is_ok_and(|addresses| failures.review_address(peer, has_failed, &addresses))
+        }))
     }
 
     /// One of a service's several hosts or ports says nothing about the others, so it is ignored.

@@ -359,6 +359,55 @@ fn datagrams_beyond_a_rate_limit_are_dropped_instead_of_queued() {
 }
 
 #[test]
+fn flow_reaches_the_one_address_of_a_name_on_which_its_server_listens() {
+    require_lab!();
+    let (deployment, client) = start_site();
+    add_site_hosts(&deployment, &[("dual.plant.example", "fd20::1"), ("dual.plant.example", "10.20.0.2")]);
+    let _logs = ["10.20.0.2:80", "[fd20::1]:81"].map(|address| start_echo(&deployment.connector.host, address));
+    let assert_first_datagram_returns = |port| {
+        let application = Application::associate(&client, "dual.plant.example", port);
+        application.send_datagram(b"first");
+        assert_eq!(application.receive_datagram().unwrap(), b"first");
+    };
+    assert_first_datagram_returns(80);
+    Application::associate(&client, "dual.plant.example", 81).assert_echo(b"repeated");
+    assert_first_datagram_returns(81);
+}
+
+#[test]
+fn only_a_flow_without_replies_follows_its_service_to_another_host() {
+    require_lab!();
+    let (deployment, client) = start_site();
+    let (connector, site) = (&deployment.connector, &deployment.connector.host);
+    let service = "[[service]]\nname = 'log'\nsite = 'site'\nports = ['90-92/udp']\ntarget = '10.20.0.1'\n";
+    add_services(&deployment, service);
+    let [closed, _silent] = [90, 91].map(|port| site.run(|| UdpSocket::bind(("10.20.0.1", port)).unwrap()));
+    let _old_log = start_echo(site, "10.20.0.1:92");
+    let new_logs = [90, 91, 92].map(|port| start_echo(site, &format!("10.20.0.2:{port}")));
+    // The proxy fetches the directory for a name that it does not know.
+    let applications = [90, 91, 92].map(|port| Application::associate(&client, "log.weir", port));
+    wait_until("the flows are open", || {
+        applications.iter().for_each(|application| application.send_datagram(b"first"));
+        connector.read_events("stream_opened").len() == 3
+    });
+    read_output(&mut connector.create_command(&["connector", "upgrade"]));
+
+    drop(closed);
+    let path = deployment.get_topology_path();
+    fs::write(&path, fs::read_to_string(&path).unwrap().replace("target = '10.20.0.1'", "target = '10.20.0.2'"))
+        .unwrap();
+    add_services(&deployment, "");
+    for log in &new_logs[..2] {
+        wait_until("a datagram reaches the new host", || {
+            applications.iter().for_each(|application| application.send_datagram(b"later"));
+            log.try_recv().is_ok()
+        });
+    }
+    applications[2].assert_echo(b"last");
+    assert!(new_logs[2].try_recv().is_err());
+}
+
+#[test]
 fn full_table_replaces_the_idlest_flow_and_not_one_that_waits_for_its_reply() {
     require_lab!();
     let (deployment, client) = start_site();
