@@ -370,7 +370,7 @@ impl Client {
         request: AttachRequest,
         destination: Option<Destination>,
     ) -> Result<Attached, AttachError> {
-        self.attach_spliced_socket(request, destination, None).await
+        self.attach_spliced_socket(request, destination, None, Default::default()).await
     }
 
     /// Like [`Self::attach_destination`]. With `application_address`, the application's socket has that address and the
@@ -381,9 +381,10 @@ impl Client {
         request: AttachRequest,
         destination: Option<Destination>,
         application_address: Option<std::net::SocketAddr>,
+        reports: watch::Sender<Option<Box<StreamReport>>>,
     ) -> Result<Attached, AttachError> {
         let AttachRequest { service, isolation_key, socket, initial_data, success_reply, input_filter } = request;
-        let ((reports, receiver), (open_result, opened)) = (watch::channel(None), oneshot::channel());
+        let (receiver, (open_result, opened)) = (reports.subscribe(), oneshot::channel());
         let ((offset_sender, confirmed_offset), (reset_sender, peer_reset)) = (watch::channel(0), oneshot::channel());
         let (announcer, reset_announcement) = oneshot::channel();
         let owner = Owner {

@@ -61,6 +61,7 @@ impl DeviceGateway {
                 tunnel,
                 Some(ProxiedNames::for_device(self.client(), uncaptured_hosts)),
                 Some(application_address),
+                Default::default(),
             )
             .await
     }

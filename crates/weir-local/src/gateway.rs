@@ -3,9 +3,9 @@
 use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use tokio::net::TcpStream;
+use tokio::{net::TcpStream, sync::watch};
 use weir_directory::{Destination, Name};
-use weir_endpoint::{AttachError, AttachRequest, Attached, Client, InputFilter, Reason, Verdict};
+use weir_endpoint::{AttachError, AttachRequest, Attached, Client, InputFilter, Reason, StreamReport, Verdict};
 
 use crate::{
     browser::{HeadScanner, HostPolicy, ProxiedNames},
@@ -59,15 +59,17 @@ impl Gateway {
     /// Returns once the service has accepted. A stream that starts with a foreign page's request is reset.
     pub async fn attach_socket(&self, tunnel: Tunnel) -> Result<Attached, AttachError> {
         let proxied_names = (!tunnel.success_reply.is_empty()).then(|| ProxiedNames::new(&self.client));
-        self.attach_with_names(tunnel, proxied_names, None).await
+        self.attach_with_names(tunnel, proxied_names, None, Default::default()).await
     }
 
-    /// Like [`Self::attach_socket`]. A browser has loaded the pages of `proxied_names` through this client.
+    /// Like [`Self::attach_socket`]. A browser has loaded the pages of `proxied_names` through this client. `reports`
+    /// gets the stream's reports from its start.
     pub async fn attach_with_names(
         &self,
         tunnel: Tunnel,
         proxied_names: Option<ProxiedNames>,
         application_address: Option<std::net::SocketAddr>,
+        reports: watch::Sender<Option<Box<StreamReport>>>,
     ) -> Result<Attached, AttachError> {
         let Tunnel { target: Target { service, destination, isolation_key }, socket, initial_data, success_reply } =
             tunnel;
@@ -80,7 +82,7 @@ impl Gateway {
             Some(if result.is_ok() { Verdict::Allow } else { Verdict::Reset })
         }));
         let request = AttachRequest { service, isolation_key, socket, initial_data, success_reply, input_filter };
-        self.client.attach_spliced_socket(request, Some(destination), application_address).await
+        self.client.attach_spliced_socket(request, Some(destination), application_address, reports).await
     }
 
     /// Attaches the socket, or sends it the reply for the reason of a refusal. A stream that was cut after its data had

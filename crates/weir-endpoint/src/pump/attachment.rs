@@ -106,8 +106,11 @@ impl Owner {
     }
 
     pub(super) fn send_report(&self, report: &StreamReport) {
-        // The owner takes any report but a final one as the sign that the service has accepted.
-        if !self.is_open && matches!(report.kind, ReportKind::Interrupted | ReportKind::Resumed) {
+        // Without `open_result`, the owner takes any report but a final one as the sign that the service has accepted.
+        if !self.is_open
+            && self.open_result.is_none()
+            && matches!(report.kind, ReportKind::Interrupted | ReportKind::Resumed)
+        {
             return;
         }
         self.reports.iter().for_each(|reports| drop(reports.send_replace(Some(Box::new(report.clone())))));

@@ -208,7 +208,10 @@ impl StreamPump {
         let application = self.applications.get(&key);
         context.reporter.publish(report, application.and_then(|application| application.addresses));
         // A library stream that is still opening learns only the outcome.
-        if let Some(owner) = application.map(|application| &application.owner).filter(|owner| owner.is_open) {
+        if let Some(owner) = application
+            .map(|application| &application.owner)
+            .filter(|owner| owner.is_open || owner.open_result.is_some())
+        {
             owner.send_report(report);
         }
     }

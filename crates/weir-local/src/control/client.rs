@@ -12,7 +12,7 @@ use hyper::{
 use hyper_util::rt::TokioIo;
 use serde::de::DeserializeOwned;
 use tokio::net::TcpStream;
-use weir_directory::{Destination, StateDirectory};
+use weir_directory::{Destination, Protocol, StateDirectory};
 
 use super::{
     ControlFile, Diagnosis, Ping, Status,
@@ -39,6 +39,8 @@ pub enum ControlError {
     Status(StatusCode),
     #[error("the running client's answer is malformed; it may be another release: {0}")]
     Malformed(#[from] serde_json::Error),
+    #[error("`weir connect` carries only TCP; use `weir forward add` for {0}")]
+    UdpTunnel(String),
     /// The network did not carry out the request.
     #[error("{}", .0.message)]
     Failed(Diagnosis),
@@ -114,6 +116,9 @@ impl ControlClient {
     }
 
     pub(crate) async fn open_tunnel(&self, service: &Destination) -> Result<OpenTunnel, ControlError> {
+        if service.protocol == Protocol::Udp {
+            return Err(ControlError::UdpTunnel(service.to_string()));
+        }
         let report = self.send_request(Method::POST, &format!("{REPORT_PATH}?{PROGRESS_QUERY}"), None).await?;
         let report_id = report.headers().get(REPORT_HEADER).cloned();
         let response = self.send_request(Method::CONNECT, &service.to_string(), report_id.as_ref()).await?;

@@ -99,12 +99,20 @@ impl ControlServer {
         }
         let service = target.service.clone();
         let tunnel = Tunnel { target, socket, initial_data: unread_data, success_reply: Vec::new() };
-        let report = match self.gateway.attach_socket(tunnel).await.map_err(|error| (error.reason, error.report)) {
+        let ((report_sender, reports), mut progress) = (watch::channel(None), Progress::default());
+        // An open whose data has left can be interrupted too. It has no other progress.
+        let no_sources = (watch::channel(0).1, oneshot::channel().1);
+        let open_progress = channel.as_ref().map(|it| send_progress(&mut progress, no_sources, reports, &it.sender));
+        let result = tokio::select! {
+            Some(never) = OptionFuture::from(open_progress) => match never {},
+            result = self.gateway.attach_with_names(tunnel, None, None, report_sender) => result,
+        };
+        let report = match result.map_err(|error| (error.reason, error.report)) {
             Ok(mut attached) => {
                 let sources = attached.watch_confirmed_offset().zip(attached.take_peer_reset());
-                let progress = sources.zip(channel.as_ref());
-                let progress =
-                    progress.map(|(sources, it)| send_progress(sources, attached.watch_reports(), &it.sender));
+                let progress = sources
+                    .zip(channel.as_ref())
+                    .map(|(sources, it)| send_progress(&mut progress, sources, attached.watch_reports(), &it.sender));
                 let announcement = attached.take_reset_announcer().zip(channel.as_ref()).map(forward_announcement);
                 tokio::select! {
                     Some(never) = OptionFuture::from(progress) => match never {},
@@ -253,11 +261,11 @@ impl ControlServer {
 }
 
 async fn send_progress(
+    progress: &mut Progress,
     (mut offsets, mut peer_reset): (watch::Receiver<u64>, oneshot::Receiver<()>),
     mut reports: watch::Receiver<Option<Box<StreamReport>>>,
     sender: &ReportSender,
 ) -> Infallible {
-    let mut progress = Progress::default();
     reports.mark_changed();
     loop {
         tokio::select! {
@@ -266,6 +274,10 @@ async fn send_progress(
             Ok(()) = reports.changed() => match reports.borrow_and_update().as_deref() {
                 Some(report) if matches!(report.kind, ReportKind::Interrupted | ReportKind::Resumed) => {
                     progress.last_break = Some(Event::from(report));
+                }
+                // The acceptance may have replaced the report of the resumption.
+                Some(report) if report.kind == ReportKind::Active && let Some(event) = &mut progress.last_break => {
+                    event.event = ReportKind::Resumed.event_name().into();
                 }
                 _ => continue,
             },

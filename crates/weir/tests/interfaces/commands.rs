@@ -612,6 +612,41 @@ fn embedded_client_reports_a_break_in_its_log_or_on_standard_error() {
 }
 
 #[test]
+fn connect_reports_an_interruption_before_the_service_has_accepted() {
+    use rustix::pty::{OpenptFlags, ioctl_tiocgptpeer, openpt, unlockpt};
+    let target = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = target.local_addr().unwrap();
+    // A full backlog drops further SYNs.
+    rustix::net::listen(&target, 0).unwrap();
+    let _queued = std::net::TcpStream::connect(address).unwrap();
+    let fixture = Fixture::start(&[
+        &format!("--service=silent={address}"),
+        "--set=connector.services.silent.connect_timeout=25s",
+    ]);
+    let flags = OpenptFlags::RDWR | OpenptFlags::NOCTTY | OpenptFlags::CLOEXEC;
+    let terminal = openpt(flags).unwrap();
+    unlockpt(&terminal).unwrap();
+    let mut command = fixture.client.create_command(&["connect", "silent"]);
+    command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(ioctl_tiocgptpeer(&terminal, flags).unwrap());
+    let mut process = Process::spawn(&mut command);
+    process.0.stdin.as_mut().unwrap().write_all(b"banner").unwrap();
+    let (sender, lines) = std::sync::mpsc::channel();
+    let terminal = BufReader::new(std::fs::File::from(terminal));
+    thread::spawn(move || terminal.lines().map_while(Result::ok).try_for_each(|line| sender.send(line)));
+    let connector = fixture.network.get_node("connector-0");
+    wait_until("the connect is pending", || connector.read_metric("weir_connector_streams") == 1.0);
+    wait_until("the banner has left", || fixture.client.get_status()["streams"][0]["sent_offset"] == 6);
+    let relays = fixture.network.select_nodes("relay");
+    relays.iter().for_each(|relay| relay.pause());
+    let line = lines.recv_timeout(TIMEOUT).unwrap();
+    assert!(line.contains("The stream to silent was interrupted"), "{line}");
+    rustix::net::listen(&target, 16).unwrap();
+    relays.iter().for_each(|relay| relay.resume());
+    let line = lines.recv_timeout(TIMEOUT).unwrap();
+    assert!(line.contains("The stream to silent has resumed"), "{line}");
+}
+
+#[test]
 fn connect_reports_an_interruption_and_its_resumption_on_a_terminal() {
     use rustix::pty::{OpenptFlags, ioctl_tiocgptpeer, openpt, unlockpt};
     let fixture = Fixture::start(&[]);
