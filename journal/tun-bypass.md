@@ -28,3 +28,5 @@ one, then the metric. That is the order of wg-quick's rules, but no evaluation o
 - With `rp_filter = 1`, the kernel drops the replies, since the route back to their source is the device's. There is no fallback to a withdrawn route, because that is the leak.
 - `nss-resolve` does not read `_res`.
 - The dialer still withdraws the routes of the relays and the proxy, so that it works under `rp_filter = 1`.
+
+`known_issues::connector_reaches_its_targets_beside_a_device_with_a_strict_rp_filter` is expected to fail.

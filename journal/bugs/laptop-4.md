@@ -10,6 +10,6 @@ Found by a model tester.
 
 **Fix.** A mirror probes every 20 s.
 
-**Cost.** Three times as many probes, all within the computer. A client that is stopped for 42 minutes instead of 2 hours may find its mirrors ended. One that is stopped for over 40 s can still lose the firewall's entry.
+**Cost.** Three times as many probes, all within the computer. A client that is stopped for 42 minutes instead of 2 hours may find its mirrors ended. One that is stopped for over 40 s loses the firewall's entry, which [the helper restores](clients-8.md).
 
 **Test.** `slow_reader_and_half_closed_connection_lose_nothing` in `networks::tun::connections`.

@@ -1,6 +1,6 @@
 # laptop-6: with systemd-resolved, a DHCP search domain takes the names below a wildcard
 
-Status: fixed
+Status: fixed for programs that read `resolv.conf`
 
 Found by a model tester.
 
@@ -13,3 +13,5 @@ Found by a model tester.
 **Cost.** Programs that ask systemd-resolved directly are still exposed. If nsswitch.conf makes all programs do so, the state is `failed`.
 
 **Test.** `domains_of_other_links_take_no_service_and_keep_their_own_names` in `networks::tun::resolvers`.
+
+`known_issues::program_that_asks_systemd_resolved_itself_gets_the_device_despite_a_closer_domain` is expected to fail. No domain outranks one below a wildcard for all its names, and systemd-networkd refuses a change to its link's. What is left is a filter on the other links' outbound queries, which was not built.

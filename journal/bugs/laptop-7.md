@@ -1,6 +1,6 @@
 # laptop-7: after a fault, the access network answers for a service's name
 
-Status: fixed
+Status: fixed for resolvers that use three servers
 
 Found by a model tester.
 
@@ -13,3 +13,5 @@ Found by a model tester.
 **Cost.** After a crash, no name resolves until the file is restored, which a child process does at once.
 
 **Test.** `failed_lookup_of_a_service_reaches_no_other_server` in `networks::tun::resolvers`.
+
+`known_issues::resolver_with_more_than_three_servers_gets_no_answer_while_the_client_is_stopped` is expected to fail. That gap, and the milliseconds after another program has replaced the file, need the same filter as [laptop-6](laptop-6.md).

@@ -29,12 +29,20 @@ UDP socket has sent. After the other user's socket has closed, the first datagra
 had sent it. Refusing the second row would refuse `dig`, `iperf3` and most other programs. Only a hook on the sender's side can tell them apart,
 and that needs `CAP_BPF` or `CAP_NET_ADMIN`.
 
+**An attempt to tell them apart,** on Linux 7.3. A connected socket of root sent one datagram. Another user then sent the same from its port, by a socket at 127.0.0.2 with `IP_PKTINFO`.
+
+| Evidence | Result |
+|---|---|
+| The datagram's control messages: packet information, TOS, TTL, options, original destination, mark, priority | Equal |
+| `SO_PASSCRED`, `SO_PASSPIDFD` | Not supported for UDP |
+| The port's sockets in `sock_diag`, with memory and drops, and in `/proc/net/udp` | Equal |
+| The notices of destroyed sockets | One if the sender closes. None if it takes the port by `IP_LOCAL_PORT_RANGE` and gives it up by `connect(AF_UNSPEC)` |
+
 **Other options,** which a model rejected by reasoning and did not build:
 
 | Option | Why not |
 |---|---|
 | A secret port or loopback address for each SOCKS5 association | `/proc/net/udp` shows every user where a socket is bound or connected |
-| The notices of destroyed sockets from `sock_diag` | They come at an unbounded time after the close, and a socket can give up its port without closing |
 | Binding a flow to the first sender's IP id or flow hash, by a classic filter | It says nothing about the first datagram, which is the whole request of DNS or syslog |
 | A filter on `lo`, which the TUN helper attaches | Sound, but it helps only where the device is installed, which already has no gap |
 | `allow_other_users` as the only switch | It would open TCP too, whose check is sound |

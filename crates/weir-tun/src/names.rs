@@ -6,6 +6,8 @@ use serde::{Deserialize, Serialize};
 
 /// systemd-resolved accepts no more for one link.
 pub const MAX_DOMAIN_COUNT: usize = 256;
+/// So many stay free for the names with a search domain.
+const MIN_SEARCHED_DOMAIN_COUNT: usize = 64;
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CapturedNames {
@@ -26,6 +28,11 @@ impl CapturedNames {
         let is_record = name.split('.').any(|label| label.starts_with('_'));
         let covers_name = |it| self.patterns.contains(&format!("*.{it}")) || (is_record && self.patterns.contains(it));
         self.patterns.contains(name) || list_ancestors(name).any(covers_name)
+    }
+
+    /// Returns a name without a dot. systemd-resolved sends such a name to no link's domain.
+    pub fn find_single_label(&self) -> Option<&String> {
+        self.patterns.iter().find(|pattern| !pattern.contains('.'))
     }
 
     pub fn has_parent_domain(&self, name: &str) -> bool {
@@ -50,10 +57,17 @@ impl CapturedNames {
     /// Returns the domains for systemd-resolved. A name stays beside its parent, which another link may have too.
     pub fn select_domains(&self) -> BTreeSet<String> {
         let domains = self.patterns.iter().filter(|it| it.contains('.')).map(|it| it.trim_start_matches("*.").into());
-        let mut domains = reduce_domains(domains.collect(), MAX_DOMAIN_COUNT);
+        let mut domains = reduce_domains(domains.collect(), MAX_DOMAIN_COUNT - MIN_SEARCHED_DOMAIN_COUNT);
         domains.extend(self.parent_domains.iter().take(MAX_DOMAIN_COUNT - domains.len()).cloned());
         domains
     }
+}
+
+/// Returns domains that cover each of `domains` with each of `search_domains` appended, and fit beside them.
+pub fn select_searched_domains(domains: &[String], search_domains: &[String]) -> Vec<String> {
+    let max_count = MAX_DOMAIN_COUNT.saturating_sub(domains.len()) / search_domains.len().max(1);
+    let prefixes = reduce_domains(domains.iter().filter(|it| !it.ends_with(".arpa")).cloned().collect(), max_count);
+    search_domains.iter().flat_map(|suffix| prefixes.iter().map(move |it| format!("{it}.{suffix}"))).collect()
 }
 
 /// Whether `name` is `domain` or lies below it. The root is empty.
@@ -119,6 +133,24 @@ mod tests {
             Vec::from_iter(names.select_domains()),
             ["app.corp.example", "corp.example", "plant.example", "shop.co.uk"]
         );
+    }
+
+    #[test]
+    fn every_name_with_every_search_domain_is_routed_within_the_limit() {
+        for (name_count, search_count) in
+            [1, 100, 150, 192, 193, 256, 400].into_iter().flat_map(|it| [(it, 1), (it, 6)])
+        {
+            let hosts = BTreeSet::from_iter((0..name_count).map(|it| format!("s{it}.zone-{}.example", it % 20)));
+            let names = CapturedNames::new(hosts.clone());
+            let mut domains = Vec::from_iter(names.select_domains());
+            domains.retain(|it| !names.is_optional_parent(it, &names.select_domains()));
+            let search_domains = Vec::from_iter((0..search_count).map(|index| format!("hotel-{index}.test")));
+            let searched = select_searched_domains(&domains, &search_domains);
+            assert!(domains.len() + searched.len() <= MAX_DOMAIN_COUNT, "{name_count}, {search_count}");
+            for name in hosts.iter().flat_map(|host| search_domains.iter().map(move |it| format!("{host}.{it}"))) {
+                assert!(searched.iter().any(|domain| is_within_domain(&name, domain)), "{name} of {name_count}");
+            }
+        }
     }
 
     #[test]

@@ -44,6 +44,9 @@ pub struct Capture {
     /// The source port and the destination of each UDP flow.
     #[serde(default)]
     pub flows: BTreeSet<(u16, SocketAddr)>,
+    /// How often the client has not run for so long that a firewall may have forgotten its connections.
+    #[serde(default)]
+    pub stall_count: u64,
 }
 
 /// From the helper: at the start, and after each change.

@@ -19,7 +19,7 @@ use tokio::{
     net::UnixStream,
     sync::watch,
     task::JoinSet,
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 use weir_directory::{Destination, StateDirectory};
 use weir_endpoint::{BackgroundRuntime, FlowEvent};
@@ -56,6 +56,8 @@ const LOOKUP_INTERVAL: Duration = Duration::from_secs(300);
 const FLOW_REPORT_INTERVAL: Duration = Duration::from_millis(100);
 /// How often the client checks whether the last connection to an address that it no longer dials has closed.
 const USED_ADDRESS_INTERVAL: Duration = Duration::from_secs(1);
+/// Connection tracking forgets a half-closed connection 40 s after a missed probe at the earliest.
+const STALL_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Uses the TUN device whenever a helper offers it. Its thread ends when this is dropped.
 pub struct Tun {
@@ -116,7 +118,7 @@ pub(crate) struct DeviceContext {
     pub has_dns_over_tcp: bool,
     pub state_directory: StateDirectory,
     /// Set while the last fetch for an unknown name has failed, so that the name may be a new service's.
-    pub fetch_failed_at: Mutex<Option<tokio::time::Instant>>,
+    pub fetch_failed_at: Mutex<Option<Instant>>,
     /// The names below wildcards that their sites have resolved.
     pub verified_names: Mutex<BTreeSet<String>>,
     router: Arc<Router>,
@@ -333,7 +335,10 @@ impl DeviceContext {
     ) -> io::Result<()> {
         let (mut flows, mut exclusions) = (self.flows.subscribe(), self.bypass.exclusions.subscribe());
         let (mut previous_addresses, mut sent_capture) = (BTreeSet::new(), None);
+        let (mut stall_count, mut started_at) = (0, Instant::now());
         loop {
+            let previous_start = std::mem::replace(&mut started_at, Instant::now());
+            stall_count += u64::from(started_at - previous_start > 2 * STALL_CHECK_INTERVAL);
             let capture = captures.borrow_and_update().clone();
             let keys = flows.borrow_and_update().keys().copied().collect();
             let mut excluded_addresses =
@@ -344,13 +349,14 @@ impl DeviceContext {
             let used_addresses = self.bypass.select_used_addresses(removed_addresses.copied().collect());
             excluded_addresses.extend(&used_addresses);
             previous_addresses.clone_from(&excluded_addresses);
-            let capture = capture.map(|capture| Capture { flows: keys, excluded_addresses, ..capture });
+            let capture = capture.map(|capture| Capture { flows: keys, excluded_addresses, stall_count, ..capture });
             if let Some(capture) = capture.filter(|it| Some(it) != sent_capture.as_ref()) {
                 protocol::send_message(writer, sent_capture.insert(capture)).await?;
             }
             tokio::select! {
                 _ = captures.changed() => {}
                 _ = exclusions.changed() => {}
+                () = sleep(STALL_CHECK_INTERVAL) => {}
                 () = sleep(USED_ADDRESS_INTERVAL), if !used_addresses.is_empty() => {}
                 _ = sleep(FLOW_REPORT_INTERVAL).then(|()| flows.changed()) => {}
             }

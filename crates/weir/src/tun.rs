@@ -146,7 +146,7 @@ fn format_unit(executable: &Path, HelperOptions { user_id, pool }: HelperOptions
         "[Unit]\nDescription=Weir TUN helper\nAfter=systemd-resolved.service\nStartLimitIntervalSec=0\n\n\
          [Service]\nExecStart={executable} tun serve --user {user_id} --pool {pool}\n\
          ExecStopPost={executable} tun restore --pool {pool}\nRestart=always\nRestartSec=1\n\
-         CapabilityBoundingSet=CAP_NET_ADMIN CAP_NET_BIND_SERVICE CAP_DAC_OVERRIDE CAP_LEASE CAP_BPF\nNoNewPrivileges=yes\n\n\
+         CapabilityBoundingSet=CAP_NET_ADMIN CAP_NET_RAW CAP_NET_BIND_SERVICE CAP_DAC_OVERRIDE CAP_LEASE CAP_BPF\nNoNewPrivileges=yes\n\n\
          [Install]\nWantedBy=multi-user.target\n"
     )
 }

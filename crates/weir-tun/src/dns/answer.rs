@@ -117,7 +117,10 @@ async fn answer_query(session: &DeviceContext, query: &Query<'_>) -> Option<Vec<
     let is_host = || service.is_some() || client.get_directory().match_host(name).next().is_some();
     let result = match record_type {
         Some(record_type) => query_site(session, name, record_type).await.map(|it| query.reply_with_records(&it)),
-        None if query.record_type == Some(TYPE::A) && is_host() => answer_address(session, query).await,
+        // The C library takes a failure for A beside an empty answer for AAAA as a final denial, so both fail alike.
+        None if matches!(query.record_type, Some(TYPE::A | TYPE::AAAA)) && is_host() => {
+            answer_address(session, query).await
+        }
         None => Ok(query.reply_without_records(RCODE::NoError)),
     };
     Some(result.unwrap_or_else(|error| {
@@ -176,7 +179,10 @@ async fn answer_address(session: &DeviceContext, query: &Query<'_>) -> io::Resul
             "another link uses its address {address}; install the helper with another --pool"
         )));
     }
-    Ok(query.reply_with_address(address))
+    Ok(match query.record_type {
+        Some(TYPE::A) => query.reply_with_address(address),
+        _ => query.reply_without_records(RCODE::NoError),
+    })
 }
 
 /// Returns the response of the site's DNS, or nothing if it has no such record or the user may use no such service.

@@ -17,7 +17,8 @@ const MAX_UDP_SIZE: u16 = 4096;
 
 pub struct Query<'a> {
     packet: Packet<'a>,
-    /// In lowercase and without a final dot. It is empty if a label has a character that no host name has.
+    /// In lowercase and without a final dot. `?` replaces each byte that no host name has. It is empty for a
+    /// request that is no lookup.
     pub name: String,
     /// `None` for a query that is not for one type of the Internet class.
     pub record_type: Option<TYPE>,
@@ -29,9 +30,10 @@ impl<'a> Query<'a> {
     pub fn parse(bytes: &'a [u8], is_udp: bool) -> Option<Self> {
         let packet = Packet::parse(bytes).ok().filter(|packet| !packet.has_flags(PacketFlag::RESPONSE))?;
         let [question] = &packet.questions[..] else { return None };
-        let is_plain = |label: &[u8]| label.iter().all(|byte| byte.is_ascii_alphanumeric() || b"-_".contains(byte));
-        let is_lookup = packet.opcode() == OPCODE::StandardQuery && question.qname.as_bytes().all(is_plain);
-        let labels: Vec<_> = question.qname.as_bytes().filter(|_| is_lookup).map(String::from_utf8_lossy).collect();
+        let decode_byte =
+            |&byte: &u8| if byte.is_ascii_alphanumeric() || b"-_".contains(&byte) { byte.into() } else { '?' };
+        let labels = question.qname.as_bytes().filter(|_| packet.opcode() == OPCODE::StandardQuery);
+        let labels: Vec<String> = labels.map(|label| label.iter().map(decode_byte).collect()).collect();
         let record_type = match (question.qclass, question.qtype) {
             (QCLASS::CLASS(CLASS::IN), QTYPE::TYPE(record_type)) => Some(record_type),
             _ => None,

@@ -9,6 +9,7 @@ pub mod routes;
 mod servers;
 mod settings;
 mod shared_file;
+mod tracking;
 
 use std::{
     collections::BTreeSet,

@@ -20,6 +20,7 @@ use super::{
     resolver::{ResolverMonitor, ResolverState},
     routes::{RouteMonitor, RouteRequest, RouteTable},
     settings::replace_settings,
+    tracking::restore_tracking,
 };
 use crate::{
     Pool,
@@ -63,7 +64,11 @@ pub async fn follow_client(mut socket: UnixStream, router: &Router, state: Netwo
     let reconciler = Reconciler { pool, router, capture, resolvers, report };
     let receive_captures = protocol::receive_messages::<Capture>(reader).try_for_each(async |capture| {
         router.names.write().clone_from(&capture.names);
-        reconciler.capture.send_replace(Some(check_capture(capture)?));
+        let stall_count = capture.stall_count;
+        let previous = reconciler.capture.send_replace(Some(check_capture(capture)?));
+        if stall_count > previous.map_or(0, |it| it.stall_count) {
+            super::log_failure(restore_tracking(pool).await);
+        }
         Ok(())
     });
     tokio::select! {

@@ -12,7 +12,7 @@ use tokio::net::UnixStream;
 use super::{DEVICE_NAME, program::run_program, resolver::is_own_server};
 use crate::{
     dns::{DNS_PORT, scope::Scope},
-    names::{MAX_DOMAIN_COUNT, is_domain},
+    names::{MAX_DOMAIN_COUNT, is_domain, select_searched_domains},
     protocol::Capture,
 };
 
@@ -106,9 +106,9 @@ impl ResolvedState {
             .cloned()
             .partition(|domain| !capture.names.is_optional_parent(domain, &capture.domains));
         // After a failure, the C library repeats a name with each search domain.
-        let searched = search_domains.iter().flat_map(|suffix| needed.iter().map(move |it| format!("{it}.{suffix}")));
+        let searched = select_searched_domains(&needed, search_domains).into_iter();
         let parents = parents.into_iter().filter(|_| !self.has_secured_scope);
-        let domains = needed.iter().cloned().chain(parents).chain(searched.filter(|domain| is_domain(domain)));
+        let domains = needed.iter().cloned().chain(searched.filter(|domain| is_domain(domain))).chain(parents);
         let domains: BTreeSet<_> = domains.take(MAX_DOMAIN_COUNT).collect();
         let scope = Scope { servers: vec![(server, DNS_PORT).into()], domains, is_default_route: false };
         if self.device_scope.as_ref() == Some(&scope) {

@@ -92,7 +92,8 @@ impl ResolverState {
     /// Whether the helper's servers are needed in `/etc/resolv.conf`.
     fn needs_edits(&self, capture: Option<&Capture>) -> bool {
         let has_only_stub = self.file_servers.iter().all(|server| server.ip() == RESOLVED_STUB);
-        !has_only_stub || self.find_conflict(capture).is_some()
+        let has_single_label = capture.is_some_and(|it| it.names.find_single_label().is_some());
+        !has_only_stub || has_single_label || self.find_conflict(capture).is_some()
     }
 
     /// Returns the computer's servers, from those of the file on, and how queries are forwarded to them.
@@ -120,6 +121,14 @@ impl ResolverState {
                 return Err(io::Error::other(format!("{RESOLV_CONF} names systemd-resolved, which is not running")));
             }
             None => {}
+        }
+        if let Some(name) =
+            capture.names.find_single_label().filter(|_| self.has_resolve_module && self.resolved.is_some())
+        {
+            return Err(io::Error::other(format!(
+                "systemd-resolved asks other links for the service's name {name}, which has no dot; remove `resolve` from \
+                 /etc/nsswitch.conf"
+            )));
         }
         match self.find_conflict(Some(capture)).filter(|_| self.has_resolve_module) {
             Some(domain) => Err(io::Error::other(format!(

@@ -313,6 +313,31 @@ fn slow_reader_and_half_closed_connection_lose_nothing() {
 }
 
 #[test]
+fn half_closed_connection_gets_its_reply_after_the_firewall_has_forgotten_it_in_a_stall() {
+    require_lab!();
+    let (deployment, client) = start_site();
+    let (_helper, listener) = (start_helper(&client), listen_on_all_addresses(&deployment.connector.host, 80));
+    client.host.set_sysctl("net.netfilter.nf_conntrack_tcp_timeout_close_wait", "18").unwrap();
+    let connections = ["app.corp.example", "10.20.0.2", "fd20::1"].map(|host| {
+        let (application, mut service) = open_connection(&client, host, &listener);
+        application.shutdown(Shutdown::Write).unwrap();
+        assert_eq!(service.read(&mut [0]).unwrap(), 0);
+        (application, service)
+    });
+    // The acknowledgements of the FINs are delayed.
+    wait_until("the connections are half-closed", || {
+        read_output(client.host.command("ss").args(["-Htn", "state", "fin-wait-2", "dport = :80"])).lines().count() == 3
+    });
+    client.pause();
+    thread::sleep(std::time::Duration::from_secs(22));
+    client.send_signal(Signal::CONT);
+    for (application, mut service) in connections {
+        service.write_all(b"reply").and_then(|()| service.shutdown(Shutdown::Write)).unwrap();
+        assert_eq!(io::read_to_string(application).unwrap(), "reply");
+    }
+}
+
+#[test]
 fn another_user_and_a_foreign_page_are_refused() {
     require_lab!();
     let (deployment, client) = start_site();

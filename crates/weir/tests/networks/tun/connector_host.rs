@@ -9,7 +9,7 @@ use super::{names::is_synthetic, *};
 
 const SERVER_ADDRESSES: [&str; 2] = ["10.20.0.5", "fd20::5"];
 
-fn check_connector_beside_device(has_resolved: bool) {
+fn check_connector_beside_device(has_resolved: bool, rp_filter: &str) {
     let (deployment, laptop) = start_site();
     let (connector, server) = (&deployment.connector, deployment.lab.add_host("server").unwrap());
     let run_script = |host: &Host, script: &str| read_output(host.command("sh").args(["-ec", script]));
@@ -23,7 +23,9 @@ fn check_connector_beside_device(has_resolved: bool) {
         ),
     );
     connector.host.set_firewall(weir_lab::Firewall::Open).unwrap();
-    connector.host.set_sysctl("net.ipv4.conf.all.rp_filter", "2").unwrap();
+    for interface in ["all", "lan"] {
+        connector.host.set_sysctl(&format!("net.ipv4.conf.{interface}.rp_filter"), rp_filter).unwrap();
+    }
     run_script(
         &connector.host,
         "ip link set lan up; ip address add 10.99.0.1/24 dev lan; ip address add fd99::1/64 dev lan nodad
@@ -52,6 +54,8 @@ fn check_connector_beside_device(has_resolved: bool) {
     });
 
     let listener = listen_on_all_addresses(&server, 80);
+    assert!(connect_to_host(&laptop, SERVER_ADDRESSES[0], 80).is_ok(), "the connector gets no reply");
+    listener.accept().unwrap();
     for node in [&laptop, connector] {
         for host in ["server.plant.example"].into_iter().chain(SERVER_ADDRESSES) {
             let (mut application, mut service) = open_connection(node, host, &listener);
@@ -77,11 +81,21 @@ fn check_connector_beside_device(has_resolved: bool) {
 #[test]
 fn connector_reaches_its_targets_beside_a_device_with_resolv_conf() {
     require_lab!();
-    check_connector_beside_device(false);
+    check_connector_beside_device(false, "2");
 }
 
 #[test]
 fn connector_reaches_its_targets_beside_a_device_with_systemd_resolved() {
     require_lab!();
-    check_connector_beside_device(true);
+    check_connector_beside_device(true, "0");
+}
+
+mod known_issues {
+    /// See `journal/tun-bypass.md`.
+    #[test]
+    #[should_panic(expected = "the connector gets no reply")]
+    fn connector_reaches_its_targets_beside_a_device_with_a_strict_rp_filter() {
+        assert!(!weir_lab::should_skip_test(), "skipped, as if the connector gets no reply");
+        super::check_connector_beside_device(false, "1");
+    }
 }

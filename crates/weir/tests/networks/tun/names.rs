@@ -206,6 +206,8 @@ fn no_record_of_a_service_and_no_reverse_name_of_a_captured_address_reaches_the_
             ("_8443._https.app.corp.example", 65, false),
             ("_kerberos.app.corp.example", 1, false),
             ("_kerberos.www.corp.example", 256, true),
+            ("My Printer._ipp._tcp.a.plant.example", 33, false),
+            ("My Printer.plant.example", 1, false),
             ("9.0.20.10.in-addr.arpa", 12, false),
             ("9.7.20.10.in-addr.arpa", 12, true),
             (&ipv6_name(0), 12, false),
@@ -220,4 +222,38 @@ fn no_record_of_a_service_and_no_reverse_name_of_a_captured_address_reaches_the_
             assert_eq!(result, (is_forwarded, 0), "{name}, has_resolved: {has_resolved}");
         }
     }
+}
+
+#[test]
+fn name_without_a_dot_is_captured_with_systemd_resolved() {
+    require_lab!();
+    let (deployment, client) = start_site();
+    start_hotel_dns(&client);
+    let _bus = prepare_resolved(&client);
+    client.host.run(|| fs::write("/etc/resolv.conf", "nameserver 127.0.0.53\nsearch hotel.example\n").unwrap());
+    let (_resolved, _helper) = (start_resolved(&client), start_helper(&client));
+    add_services(&deployment, "[[service]]\nname = 'web'\nsite = 'site'\nport = 80\nhosts = ['intranet']\n");
+    wait_until("the name is captured", || is_synthetic(resolve_name(&client, "intranet")));
+    assert_eq!(resolve_name(&client, "printer"), Some(HOTEL_ADDRESS.into()));
+}
+
+#[test]
+fn name_that_its_site_cannot_confirm_fails_for_both_address_families() {
+    require_lab!();
+    let (deployment, client) = start_site();
+    client.host.run(|| fs::write("/etc/resolv.conf", "nameserver 127.0.0.1\nsearch plant.example\n").unwrap());
+    let _helper = start_helper(&client);
+    let socket = client.host.run(|| UdpSocket::bind("127.0.0.1:0").unwrap());
+    socket.connect("127.119.101.53:53").and_then(|()| socket.set_read_timeout(Some(TIMEOUT))).unwrap();
+    let query_codes = || {
+        for record_type in [1, 28] {
+            let question = [&b"\x01a\x05plant\x07example\0\0"[..], &[record_type, 0, 1]].concat();
+            socket.send(&[&b"\0\x07\x01\0\0\x01\0\0\0\0\0\0"[..], &question].concat()).unwrap();
+        }
+        [[0; 512]; 2].map(|mut reply| socket.recv(&mut reply).map(|_| reply[3] & 15).unwrap())
+    };
+    deployment.connector.pause();
+    assert_eq!(query_codes(), [2, 2]);
+    deployment.connector.send_signal(Signal::CONT);
+    wait_until("the site confirms the name", || query_codes() == [0, 0]);
 }

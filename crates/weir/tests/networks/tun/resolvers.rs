@@ -250,6 +250,71 @@ fn systemd_resolved_caches_no_forwarded_answer_beyond_a_new_service_or_a_move() 
 mod known_issues {
     use super::*;
 
+    /// The helper's addresses are on the loopback interface of its own network namespace.
+    #[test]
+    #[should_panic(expected = "the other namespace resolves no name")]
+    fn another_network_namespace_resolves_names_with_the_edited_file() {
+        assert!(!weir_lab::should_skip_test(), "skipped, as if the other namespace resolves no name");
+        let (deployment, client) = start_site();
+        let other = deployment.create_client("other", weir_lab::AddressFamilies::Ipv4);
+        start_hotel_dns(&other);
+        assert!(resolve_name(&other, "www.example").is_some());
+        let _helper = start_helper(&client);
+        write_resolv_conf(&other, &read_resolv_conf(&client));
+        assert!(resolve_name(&other, "www.example").is_some(), "the other namespace resolves no name");
+    }
+
+    /// See `journal/bugs/laptop-6.md`.
+    #[test]
+    #[should_panic(expected = "another link has answered")]
+    fn program_that_asks_systemd_resolved_itself_gets_the_device_despite_a_closer_domain() {
+        assert!(!weir_lab::should_skip_test(), "skipped, as if another link has answered");
+        let (_deployment, client) = start_site();
+        start_hotel_dns(&client);
+        let _bus = prepare_resolved(&client);
+        let run_script = |script: &str| read_output(client.host.command("sh").args(["-ec", script]));
+        run_script("echo Domains=~york.plant.example >> /run/systemd/resolved.conf.d/lab.conf");
+        let (_resolved, _helper) = (start_resolved(&client), start_helper(&client));
+        let output = run_script("resolvectl query -4 a.york.plant.example");
+        assert!(!output.contains("192.0.2.80"), "another link has answered");
+    }
+
+    /// c-ares uses every server of the file. See `journal/bugs/laptop-7.md`.
+    #[test]
+    #[should_panic(expected = "the file's own server has answered")]
+    fn resolver_with_more_than_three_servers_gets_no_answer_while_the_client_is_stopped() {
+        assert!(!weir_lab::should_skip_test(), "skipped, as if the file's own server has answered");
+        let (_deployment, client) = start_site();
+        start_hotel_dns(&client);
+        let _helper = start_helper(&client);
+        client.pause();
+        let text = String::from_utf8(read_resolv_conf(&client)).unwrap();
+        for server in text.lines().filter_map(|line| line.strip_prefix("nameserver ")) {
+            let socket = client.host.run(|| std::net::UdpSocket::bind("0.0.0.0:0").unwrap());
+            socket.set_read_timeout(Some(Duration::from_secs(3))).unwrap();
+            let query = b"\0\x07\x01\0\0\x01\0\0\0\0\0\0\x03app\x04corp\x07example\0\0\x01\0\x01";
+            let result = socket.send_to(query, (server, 53)).and_then(|_| socket.recv(&mut [0; 512]));
+            assert!(result.is_err(), "the file's own server has answered");
+        }
+    }
+
+    /// A forwarder that reads the file, as dnsmasq does, finds the helper first. See `journal/bugs/clients-12.md`.
+    #[test]
+    #[should_panic(expected = "the forwarder's query has returned to it")]
+    fn local_forwarder_gets_no_query_back() {
+        assert!(!weir_lab::should_skip_test(), "skipped, as if the forwarder's query has returned to it");
+        let (_deployment, client) = start_site();
+        write_resolv_conf(&client, b"nameserver 127.0.0.1\nnameserver 127.0.0.7\n");
+        let (_log, _helper) = (start_name_servers(&client, &["127.0.0.7"]), start_helper(&client));
+        let forwarder = client.host.run(|| std::net::UdpSocket::bind("127.0.0.1:53").unwrap());
+        forwarder.set_read_timeout(Some(TIMEOUT)).unwrap();
+        let query = b"\0\x07\x01\0\0\x01\0\0\0\0\0\0\x03www\x07example\0\0\x01\0\x01";
+        forwarder.send_to(query, "127.119.101.53:53").unwrap();
+        let mut message = [0; 512];
+        forwarder.recv(&mut message).unwrap();
+        assert!(message[2] & 0x80 != 0, "the forwarder's query has returned to it");
+    }
+
     /// The C library uses only the copy's first three servers, which are the helper's.
     #[test]
     #[should_panic(expected = "the copy resolves no name")]
