@@ -400,7 +400,9 @@ impl Caller<'_> {
         let query: Option<weir_enrollment::api::AccessQuery> =
             weir_enrollment::api::parse_query(request.uri().query())?;
         let (coverage, reads_gaps) = (query.map(|it| it.coverage), query.is_some_and(|it| it.reads_gaps.0.is_some()));
-        let batch = weir_directory::access::AccessBatch { coverage, ..read_body(request, MAX_REPORT_SIZE).await? };
+        let (repeated_after, batch) =
+            (query.and_then(|it| it.repeated_after.0), read_body(request, MAX_REPORT_SIZE).await?);
+        let batch = weir_directory::access::AccessBatch { coverage, repeated_after, ..batch };
         let gap_end = self.controller.save_access_batch(&signed.credential, batch).await?;
         Ok(weir_directory::Trailing(gap_end.filter(|_| reads_gaps)))
     }

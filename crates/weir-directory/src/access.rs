@@ -82,6 +82,10 @@ pub struct AccessBatch {
     /// version sends none.
     #[serde(skip)]
     pub coverage: Option<Coverage>,
+    /// The process has repeated the openings of all its open streams after this sequence number, and before this batch's
+    /// end. It travels in the URL's query, and only with `coverage`.
+    #[serde(skip)]
+    pub repeated_after: Option<u64>,
 }
 
 /// Since when no process of a connector other than the batch's has served.

@@ -325,6 +325,8 @@ pub struct AccessQuery {
     pub coverage: weir_directory::access::Coverage,
     /// The reply may have the end of the newest gap, which an earlier connector cannot decode.
     pub reads_gaps: weir_directory::Trailing<()>,
+    /// As in the batch. It needs `reads_gaps`.
+    pub repeated_after: weir_directory::Trailing<u64>,
 }
 
 /// Returns `path` with `value` as its query. A controller that does not know the value ignores it.

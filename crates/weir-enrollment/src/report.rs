@@ -36,7 +36,8 @@ pub async fn send_access_batch(
     directory: Option<&Directory>,
     batch: &AccessBatch,
 ) -> Result<Option<u64>, Error> {
-    let query = batch.coverage.map(|coverage| AccessQuery { coverage, reads_gaps: Trailing(Some(())) });
+    let (reads_gaps, repeated_after) = (Trailing(Some(())), Trailing(batch.repeated_after));
+    let query = batch.coverage.map(|coverage| AccessQuery { coverage, reads_gaps, repeated_after });
     let client = Client::for_node(dialer, identity, directory);
     let Trailing(gap_end) = client.send_request(&format_target(ACCESS_PATH, query), batch, ACCESS_TIMEOUT).await?;
     Ok(gap_end)

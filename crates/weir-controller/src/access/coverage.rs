@@ -1,6 +1,6 @@
 //! Finds the periods in which a connector was enrolled and no delivered batch covers it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use sqlx::{AnyConnection, Row};
 use weir_directory::access::{AccessBatch, UnixMilliseconds};
@@ -39,6 +39,8 @@ impl Source {
 struct Gap {
     start: UnixMilliseconds,
     end: UnixMilliseconds,
+    /// A stream whose opening lies in the gap may be missing until then.
+    missing_until: UnixMilliseconds,
     reason: &'static str,
     missing_entry_count: u64,
 }
@@ -49,11 +51,44 @@ struct History {
     sources: Vec<Source>,
     periods: Vec<EnrollmentPeriod>,
     gaps: Vec<Gap>,
+    /// The index in `gaps` of each run of lost entries, by its process and end sequence.
+    gap_indexes: BTreeMap<(u64, u64), usize>,
+    /// The rows of `access_repetitions`, as a process and a sequence number.
+    repetitions: BTreeSet<(u64, u64)>,
     /// A restoration may have lost the processes before the first.
     is_restored: bool,
 }
 
 impl History {
+    /// A stream has no row if its opening lies in one gap, and its end in a later one or in no delivered batch. So a gap
+    /// extends to the next loss, unless the openings were repeated in between or the connector has stopped cleanly.
+    fn extend_unrepeated_gaps(&mut self) {
+        let mut unrepeated_index = None::<usize>;
+        for (index, source) in self.sources.iter().enumerate() {
+            let (process, next) = (source.process, self.sources.get(index + 1));
+            let gaps = self.gap_indexes.range((process, 0)..=(process, u64::MAX));
+            let mut previous_end = 0;
+            for (&(_, end_sequence), &gap_index) in gaps {
+                let mut repetitions = self.repetitions.range((process, previous_end)..(process, end_sequence));
+                if let Some(previous_index) = unrepeated_index.filter(|_| repetitions.next().is_none()) {
+                    self.gaps[previous_index].missing_until = self.gaps[gap_index].start;
+                }
+                (unrepeated_index, previous_end) = (Some(gap_index), end_sequence);
+            }
+            if self.repetitions.range((process, previous_end)..=(process, u64::MAX)).next().is_some() {
+                unrepeated_index = None;
+            }
+            if next.is_some_and(|next| source.has_handed_over(next)) {
+                continue;
+            }
+            let is_contiguous = |next: &Source| next.covered_since.is_none_or(|time| time <= source.complete_until);
+            let has_stopped = source.is_final && next.is_some_and(is_contiguous);
+            if let Some(gap_index) = unrepeated_index.take().filter(|_| !has_stopped) {
+                self.gaps[gap_index].missing_until = source.complete_until;
+            }
+        }
+    }
+
     /// Adds the time before each process and after the last one that is not covered.
     fn add_uncovered_periods(&mut self, now: UnixMilliseconds) {
         for index in 0..self.sources.len() {
@@ -89,7 +124,7 @@ impl History {
     /// Adds the parts of the time until `end` in which the connector was enrolled. Without `start`, it begins with the
     /// first enrollment.
     fn add_gap(&mut self, start: Option<UnixMilliseconds>, end: UnixMilliseconds, reason: &'static str) {
-        let mut add_part = |start, end| self.gaps.push(Gap { start, end, reason, missing_entry_count: 0 });
+        let mut add_part = |start, end| self.gaps.push(Gap { start, end, missing_until: 0, reason, missing_entry_count: 0 });
         if let Some(start) = start.filter(|_| self.periods.is_empty()) {
             add_part(start, end);
         }
@@ -145,21 +180,30 @@ impl Histories {
         for (name, periods) in &snapshot.connector_periods {
             histories.entry(name.to_string()).or_default().periods.clone_from(periods);
         }
+        let get_process = |row: &sqlx::any::AnyRow| row.try_get::<i64, _>("process").map(|process| process as u64);
+        for row in sqlx::query("SELECT * FROM access_repetitions").fetch_all(&mut *connection).await? {
+            let repetition = (get_process(&row)?, get_unsigned(&row, "sequence_number")?);
+            histories.entry(row.try_get("connector")?).or_default().repetitions.insert(repetition);
+        }
         for row in sqlx::query("SELECT * FROM access_gaps").fetch_all(connection).await? {
             let connector: String = row.try_get("connector")?;
             let gap = Gap {
                 start: get_unsigned(&row, "started_at")?,
                 end: get_unsigned(&row, "ended_at")?,
+                missing_until: 0,
                 reason: if connector.is_empty() { "record_limit" } else { "entries_lost" },
                 missing_entry_count: get_unsigned(&row, "end_sequence")? - get_unsigned(&row, "first_sequence")?,
             };
-            histories.entry(connector).or_default().gaps.push(gap);
+            let history = histories.entry(connector).or_default();
+            history.gap_indexes.insert((get_process(&row)?, get_unsigned(&row, "end_sequence")?), history.gaps.len());
+            history.gaps.push(gap);
         }
         for history in histories.values_mut() {
             history.is_restored = history.sources.first().is_some_and(|first| {
                 first.started_at / 1000 <= snapshot.marks.restored_at
                     || history.gaps.iter().any(|gap| gap.start <= first.started_at)
             });
+            history.extend_unrepeated_gaps();
             history.add_uncovered_periods(now);
             history.gaps.sort_by_key(|gap| gap.end);
         }
@@ -170,7 +214,7 @@ impl Histories {
         self.0.iter().flat_map(|(connector, history)| {
             history.gaps.iter().map(|gap| AccessRow {
                 started_at_ms: gap.start,
-                ended_at_ms: Some(gap.end).filter(|end| *end != NO_END),
+                ended_at_ms: Some(gap.end.max(gap.missing_until)).filter(|end| *end != NO_END),
                 connector: Some(connector.clone()).filter(|it| !it.is_empty()),
                 outcome: "gap".into(),
                 reason: Some(gap.reason.into()),
@@ -238,5 +282,65 @@ mod tests {
             let max_end = revoked_at.map_or(NO_END, |time| time + REVOCATION_DELAY_MS);
             assert!(history.gaps.iter().all(|gap| !is_faultless && gap.end <= max_end), "seed {seed}");
         }
+    }
+
+    /// Each of a process's steps is delivered or lost, and opens a stream, ends one or repeats the openings.
+    #[test]
+    fn every_moment_of_a_stream_has_a_row_or_lies_in_a_gap() {
+        let mut exact_count = 0;
+        for seed in 0..5000 {
+            let mut random = StdRng::seed_from_u64(seed);
+            let (mut history, mut time) = (History::default(), 1000);
+            // The start, the end and whether the record has an entry, for each stream.
+            let mut streams = Vec::<(u64, Option<u64>, bool)>::new();
+            let process_count = random.random_range(1..4);
+            for process in 0..process_count {
+                let (started_at, mut gap_end) = (time, 0);
+                for sequence in 0..random.random_range(1..12) {
+                    time += 1000;
+                    let (is_delivered, step) = (random.random_ratio(2, 3), random.random_range(0..3));
+                    if !is_delivered {
+                        gap_end = sequence + 1;
+                        history.gap_indexes.insert((process, gap_end), history.gaps.len());
+                        let (start, end) = (time - 1, time + 1);
+                        history.gaps.push(Gap { start, end, missing_until: 0, reason: "", missing_entry_count: 1 });
+                    }
+                    let mut open_streams = streams.iter_mut().filter(|stream| stream.1.is_none());
+                    match step {
+                        0 => streams.push((time, None, is_delivered)),
+                        1 => (open_streams.next().into_iter())
+                            .for_each(|stream| (stream.1, stream.2) = (Some(time), stream.2 || is_delivered)),
+                        _ if is_delivered => {
+                            open_streams.for_each(|stream| stream.2 = true);
+                            history.repetitions.insert((process, gap_end));
+                        }
+                        _ => {}
+                    }
+                }
+                time += 1000;
+                let [is_final, is_handover] = [[false, false], [true, false], [true, true]][random.random_range(0..3)];
+                for stream in streams.iter_mut().filter(|stream| stream.1.is_none() && !is_handover) {
+                    (stream.1, stream.2) = (Some(time), stream.2 || is_final);
+                }
+                let covered_since = Some(history.sources.last().map_or(started_at, |it| it.complete_until));
+                history.sources.push(Source { process, started_at, covered_since, complete_until: time, is_final });
+                time += if is_handover { 0 } else { 1000 };
+            }
+            history.extend_unrepeated_gaps();
+            let last_time = history.sources.last().unwrap().complete_until;
+            let is_in_gap =
+                |time: u64| history.gaps.iter().any(|gap| gap.start <= time && time <= gap.end.max(gap.missing_until));
+            for (start, end, _) in streams.iter().filter(|stream| !stream.2) {
+                assert!((*start..=end.unwrap_or(last_time)).step_by(500).all(is_in_gap), "seed {seed}");
+            }
+            if let [gap] = &history.gaps[..]
+                && history.repetitions.last() >= history.gap_indexes.keys().next()
+                && process_count == 1
+            {
+                assert_eq!(gap.missing_until, 0, "seed {seed}");
+                exact_count += 1;
+            }
+        }
+        assert!(exact_count > 50, "{exact_count}");
     }
 }

@@ -121,8 +121,15 @@ async fn save_batch(
                      ORDER BY first_sequence DESC LIMIT 1";
     let query = sqlx::query(statement).bind(connector.as_str()).bind(batch.process as i64);
     let newest_gap = query.fetch_optional(&mut *transaction).await?;
+    let gap_end = newest_gap.map(|row| get_unsigned(&row, "end_sequence")).transpose()?;
+    // A later gap may hold some of the repeated openings.
+    if let Some(sequence) = batch.repeated_after.filter(|sequence| *sequence >= gap_end.unwrap_or(0)) {
+        let query = sqlx::query("INSERT INTO access_repetitions VALUES ($1, $2, $3) ON CONFLICT DO NOTHING");
+        let query = query.bind(connector.as_str()).bind(batch.process as i64).bind(to_column(sequence));
+        query.execute(&mut *transaction).await?;
+    }
     transaction.commit().await?;
-    newest_gap.map(|row| get_unsigned(&row, "end_sequence")).transpose()
+    Ok(gap_end)
 }
 
 /// Returns full chunks and then single rows, so that a connection prepares only two statements for a table.

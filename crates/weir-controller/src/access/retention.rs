@@ -15,12 +15,14 @@ use crate::{controller::Controller, database::get_unsigned, error::Error};
 
 /// Between two sweeps, unless a tenth of `access_retention` is shorter.
 const MAX_SWEEP_INTERVAL: Duration = Duration::from_secs(600);
-const DELETE_EXPIRED: [&str; 4] = [
+const DELETE_EXPIRED: [&str; 5] = [
     "DELETE FROM access_gaps WHERE ended_at < $1",
     // The processes after that of an open stream tell when it has ended.
     "DELETE FROM access_sources WHERE complete_until < $1 \
      AND connector NOT IN (SELECT connector FROM access_records WHERE started_at < $1 AND outcome = 'open')",
     "DELETE FROM access_coverage WHERE covered_since < $1 \
+     AND (connector, process) NOT IN (SELECT connector, process FROM access_sources)",
+    "DELETE FROM access_repetitions WHERE process / 1000 < $1 \
      AND (connector, process) NOT IN (SELECT connector, process FROM access_sources)",
     "DELETE FROM client_reports WHERE recorded_at < $1",
 ];

@@ -57,6 +57,14 @@ CREATE TABLE IF NOT EXISTS access_gaps (
     PRIMARY KEY (connector, process, first_sequence)
 );
 
+-- A process has repeated the openings of all its open streams after `sequence_number`, and before any later gap.
+CREATE TABLE IF NOT EXISTS access_repetitions (
+    connector TEXT NOT NULL,
+    process BIGINT NOT NULL,
+    sequence_number BIGINT NOT NULL,
+    PRIMARY KEY (connector, process, sequence_number)
+);
+
 -- The newest report of each device on each topic: its release, its path to a site, and a few errors. The topic
 -- `contact` has no report, and the time at which a connector last listed a session that has since gone.
 CREATE TABLE IF NOT EXISTS client_reports (

@@ -423,20 +423,21 @@ async fn reply_names_the_newest_gap_and_a_repeated_opening_shows_in_a_later_peri
     assert_eq!(send_entry(9, process.create_stream(4, "ada", "ssh", true)).await, Some(9));
 }
 
-mod known_issues {
-    use super::*;
-
-    /// See `journal/bugs/lost-opening.md`.
-    #[tokio::test]
-    #[should_panic(expected = "neither a row nor a gap")]
-    async fn stream_whose_opening_is_lost_before_a_crash_shows_until_the_crash() {
+#[tokio::test]
+async fn gap_lasts_until_a_crash_unless_the_openings_were_repeated() {
+    // The gap's end sequence is 1, so a repetition after 0 may lie in it.
+    for (repeated_after, expected) in
+        [(None, &["gap entries_lost"][..]), (Some(0), &["gap entries_lost"]), (Some(1), &[])]
+    {
         let network = Network::start().await;
         let mut process = Process::start(&network).await;
-        // The successor delivers these. Entry 0 is the opening of a stream that has lasted until the crash.
+        // Entry 0 may be the opening of a stream that has lasted until the crash.
         let entries = [60, 1800].map(|second| process.create_stream(second, "ada", "ssh", true));
-        process.send_batch(&process.create_batch(1, entries.into())).await.unwrap();
+        let coverage = Some(Coverage::Since(process.started_at_ms));
+        let batch = AccessBatch { coverage, repeated_after, ..process.create_batch(1, entries.into()) };
+        process.send_batch(&batch).await.unwrap();
         process.started_at_ms += 1_900_000;
         process.send_batch(&process.create_batch(0, Vec::new())).await.unwrap();
-        assert!(!list_outcomes(&network, "--since 50m --until 40m").await.is_empty(), "neither a row nor a gap");
+        assert_eq!(list_outcomes(&network, "--since 50m --until 40m").await, expected, "{repeated_after:?}");
     }
 }

@@ -2,7 +2,8 @@
 //!
 //! A stream only appends to a bounded queue, so neither the disk nor the controller can delay it. An entry that finds
 //! no room keeps its sequence number, from which the controller knows the gap. A gap can hold the opening of a stream
-//! that outlasts it, so the openings of all open streams are repeated after each gap, and after an upgrade.
+//! that outlasts it, so the openings of all open streams are repeated after each gap, and after an upgrade. The
+//! controller extends the gap until it is told that a repetition is complete.
 
 mod clean_stop;
 mod request_size;
@@ -63,6 +64,22 @@ struct Uploads {
     repeated_gap_end: Option<u64>,
 }
 
+/// The newest pass over the open streams that repeats their openings.
+#[derive(Clone, Copy)]
+struct Repetition {
+    /// The pass has begun after this sequence number.
+    gap_end: u64,
+    /// From [`ConnectorShared::repeat_openings`].
+    cursor: u64,
+    completed_at: Option<UnixMilliseconds>,
+}
+
+impl Repetition {
+    fn new(gap_end: u64) -> Self {
+        Self { gap_end, cursor: 0, completed_at: None }
+    }
+}
+
 pub(super) struct AccessRecorder {
     queue: Arc<Mutex<Queue>>,
     shared: Arc<ConnectorShared>,
@@ -72,8 +89,7 @@ pub(super) struct AccessRecorder {
     is_successor: bool,
     /// From [`Spool::get_announcement`], once the process serves.
     announcement: OnceLock<AccessBatch>,
-    /// From [`ConnectorShared::repeat_openings`], while it has sessions left.
-    repeat_cursor: Mutex<Option<u64>>,
+    repetition: Mutex<Option<Repetition>>,
     clock: Clock,
     dialer: Dialer,
     identity: watch::Receiver<Arc<Identity>>,
@@ -104,7 +120,7 @@ impl AccessRecorder {
             is_successor,
             announcement,
             // No controller tells a successor of its predecessor's gaps.
-            repeat_cursor: Mutex::new(is_successor.then_some(0)),
+            repetition: Mutex::new(is_successor.then_some(Repetition::new(0))),
             clock,
             dialer,
             identity,
@@ -156,7 +172,7 @@ impl AccessRecorder {
         }
         // Only now has the spool room for them.
         if std::mem::replace(&mut uploads.repeated_gap_end, uploads.gap_end) != uploads.gap_end {
-            *self.repeat_cursor.lock() = Some(0);
+            *self.repetition.lock() = uploads.gap_end.map(Repetition::new);
         }
         // The controller must know even of a process that can write no file.
         match self.announcement.get().filter(|_| !uploads.is_announced) {
@@ -168,11 +184,14 @@ impl AccessRecorder {
     async fn send_batch(&self, uploads: &mut Uploads, batch: &AccessBatch) -> Result<(), weir_enrollment::Error> {
         loop {
             let (identity, directory) = (self.identity.borrow().clone(), self.directory.borrow().clone());
-            let (request, started_at) = (uploads.sizer.create_request(batch), Instant::now());
+            let (mut request, started_at) = (uploads.sizer.create_request(batch), Instant::now());
+            let is_own = self.announcement.get().is_some_and(|it| it.process == batch.process);
+            let is_numbered = |it: &Repetition| it.completed_at.is_some_and(|time| time < request.complete_until);
+            request.repeated_after = self.repetition.lock().filter(|it| is_own && is_numbered(it)).map(|it| it.gap_end);
             let result =
                 weir_enrollment::send_access_batch(&self.dialer, &identity, directory.as_deref(), &request).await;
             let gap_end = result.inspect_err(|_| uploads.sizer.record_failure())?;
-            if self.announcement.get().is_some_and(|it| it.process == batch.process) {
+            if is_own {
                 (uploads.is_announced, uploads.gap_end) = (true, uploads.gap_end.max(gap_end));
             }
             if uploads.sizer.record_success(batch, &request, started_at.elapsed()) {
@@ -188,10 +207,14 @@ impl AccessRecorder {
     }
 
     fn repeat_openings(&self) {
-        let Some(cursor) = self.repeat_cursor.lock().take() else { return };
-        if let Some(next_cursor) = self.shared.repeat_openings(self.clock.now(), cursor, REPEAT_LENGTH) {
-            // A newer gap may have restarted the pass meanwhile.
-            self.repeat_cursor.lock().get_or_insert(next_cursor);
+        let Some(pass) = self.repetition.lock().filter(|it| it.completed_at.is_none()) else { return };
+        let next = match self.shared.repeat_openings(self.clock.now(), pass.cursor, REPEAT_LENGTH) {
+            Some(cursor) => Repetition { cursor, ..pass },
+            None => Repetition { completed_at: Some(get_unix_milliseconds()), ..pass },
+        };
+        // A newer gap may have restarted the pass meanwhile.
+        if let Some(repetition) = self.repetition.lock().as_mut().filter(|it| it.gap_end == pass.gap_end) {
+            *repetition = next;
         }
     }
 
