@@ -2,21 +2,27 @@
 //!
 //! If the log has a later time than this replica's clock, either the clock is behind or that writer's was ahead. The log
 //! cannot tell which. The relays and connectors can, and it is by their clocks that a directory expires.
+//! Nodes poll one replica, so that one stores their time in the database for the others.
 
 use std::{
     collections::HashMap,
-    sync::{Mutex, PoisonError},
+    sync::{
+        Mutex, PoisonError,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
 use weir_directory::{Head, Name, UnixSeconds};
 use weir_enrollment::api::MAX_POLL_WAIT;
 
-use crate::{controller::Controller, snapshot::Snapshot};
+use crate::{controller::Controller, database::get_unsigned, error::Error, snapshot::Snapshot};
 
 /// How far the log's time may advance before a reading is too old to contradict it. The age is not measured by
 /// `Instant`, which stops while this replica's virtual machine is paused.
 const MAX_READING_AGE: UnixSeconds = 2 * MAX_POLL_WAIT.as_secs();
+/// How often a replica stores or loads the nodes' time.
+const EXCHANGE_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy)]
 struct Reading {
@@ -25,9 +31,13 @@ struct Reading {
     log_time: UnixSeconds,
 }
 
-/// The clock of each relay and connector at its last poll. Version 0.3.0 reports none.
 #[derive(Default)]
-pub(crate) struct NodeClocks(Mutex<HashMap<Name, Reading>>);
+pub(crate) struct NodeClocks {
+    /// The clock of each relay and connector at its last poll. Version 0.3.0 reports none.
+    readings: Mutex<HashMap<Name, Reading>>,
+    /// The value of the table `node_time`, or 0.
+    shared_time: AtomicU64,
+}
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) struct WriteTime {
@@ -38,12 +48,11 @@ pub(crate) struct WriteTime {
 }
 
 impl WriteTime {
-    fn new(own_time: UnixSeconds, log_time: UnixSeconds, mut readings: Vec<Reading>) -> Self {
-        readings.retain(|reading| log_time <= reading.log_time.saturating_add(MAX_READING_AGE));
-        readings.sort_by_key(|reading| reading.node_time);
-        match readings.get(readings.len() / 2).map(|median| median.node_time.min(log_time)) {
+    /// The nodes have reached `shared_time`. Its age is unknown, so it cannot contradict `log_time`.
+    fn new(own_time: UnixSeconds, log_time: UnixSeconds, readings: Vec<Reading>, shared_time: UnixSeconds) -> Self {
+        match compute_median_time(readings, log_time).map(|median| median.min(log_time)) {
             Some(log_time) => Self { now: own_time.max(log_time), log_time },
-            None => Self { now: own_time, log_time },
+            None => Self { now: own_time.max(shared_time.min(log_time)), log_time },
         }
     }
 
@@ -54,6 +63,12 @@ impl WriteTime {
     }
 }
 
+fn compute_median_time(mut readings: Vec<Reading>, log_time: UnixSeconds) -> Option<UnixSeconds> {
+    readings.retain(|reading| log_time <= reading.log_time.saturating_add(MAX_READING_AGE));
+    readings.sort_by_key(|reading| reading.node_time);
+    readings.get(readings.len() / 2).map(|median| median.node_time)
+}
+
 /// Returns the latest time that any writer's clock has shown. See [`crate::transaction::create_serial_number`].
 fn get_log_time(snapshot: &Snapshot) -> UnixSeconds {
     (snapshot.version() / 1000).max(snapshot.directory.head().issued_at)
@@ -62,19 +77,53 @@ fn get_log_time(snapshot: &Snapshot) -> UnixSeconds {
 impl Controller {
     pub(crate) fn record_node_time(&self, name: &Name, node_time: UnixSeconds) {
         let reading = Reading { node_time, log_time: get_log_time(&self.get_snapshot()) };
-        self.node_clocks.0.lock().unwrap_or_else(PoisonError::into_inner).insert(name.clone(), reading);
+        self.node_clocks.readings.lock().unwrap_or_else(PoisonError::into_inner).insert(name.clone(), reading);
     }
 
     /// For the write that follows `base`.
     pub(crate) fn compute_write_time(&self, base: &Snapshot, own_time: UnixSeconds) -> WriteTime {
-        let (log_time, mut readings) = (get_log_time(base), Vec::new());
-        if own_time < log_time {
-            let polling_nodes = self.poll_contacts.list_polling_nodes();
-            let clocks = self.node_clocks.0.lock().unwrap_or_else(PoisonError::into_inner);
-            let listed_nodes = polling_nodes.iter().filter(|name| base.directory.get_node(name.as_str()).is_some());
-            readings.extend(listed_nodes.filter_map(|name| clocks.get(name)));
+        let log_time = get_log_time(base);
+        let readings = if own_time < log_time { self.list_clock_readings(base) } else { Vec::new() };
+        WriteTime::new(own_time, log_time, readings, self.node_clocks.shared_time.load(Relaxed))
+    }
+
+    fn list_clock_readings(&self, snapshot: &Snapshot) -> Vec<Reading> {
+        let polling_nodes = self.poll_contacts.list_polling_nodes();
+        let readings = self.node_clocks.readings.lock().unwrap_or_else(PoisonError::into_inner);
+        let listed_nodes = polling_nodes.iter().filter(|name| snapshot.directory.get_node(name.as_str()).is_some());
+        listed_nodes.filter_map(|name| readings.get(name).copied()).collect()
+    }
+
+    /// Stores the time of the nodes that poll this replica, or else loads another replica's. It never returns.
+    pub(crate) async fn exchange_node_time(&self) {
+        if self.database.is_sqlite {
+            return std::future::pending().await;
         }
-        WriteTime::new(own_time, log_time, readings)
+        loop {
+            // The maintenance reports a failing database.
+            let _ = self.access.track_failure(self.synchronize_node_time().await);
+            tokio::time::sleep(EXCHANGE_INTERVAL).await;
+        }
+    }
+
+    async fn synchronize_node_time(&self) -> Result<(), Error> {
+        let (snapshot, shared_time) = (self.get_snapshot(), &self.node_clocks.shared_time);
+        let log_time = get_log_time(&snapshot);
+        match compute_median_time(self.list_clock_readings(&snapshot), log_time) {
+            Some(time) if time != shared_time.load(Relaxed) => {
+                let statement = "INSERT INTO node_time VALUES (1, $1) ON CONFLICT (id) DO UPDATE SET unix_seconds = $1";
+                let mut connection = self.access.acquire_connection(&self.database).await?;
+                sqlx::query(statement).bind(time.min(i64::MAX as u64) as i64).execute(&mut *connection).await?;
+                shared_time.store(time, Relaxed);
+            }
+            None if weir_enrollment::get_unix_seconds() < log_time => {
+                let mut connection = self.access.acquire_connection(&self.database).await?;
+                let row = sqlx::query("SELECT unix_seconds FROM node_time").fetch_optional(&mut *connection).await?;
+                shared_time.store(row.map_or(Ok(0), |row| get_unsigned(&row, "unix_seconds"))?, Relaxed);
+            }
+            _ => {}
+        }
+        Ok(())
     }
 }
 
@@ -105,7 +154,9 @@ mod tests {
                 let (has_readings, is_paused) = (random.random_bool(0.5), random.random_bool(0.5));
                 let readings = if has_readings { current.into() } else { vec![before_pause; usize::from(is_paused)] };
 
-                let time = WriteTime::new(own_time, log_time, readings);
+                let shared_time = [0, true_time - 60][(seed % 2) as usize];
+                let time = WriteTime::new(own_time, log_time, readings, shared_time);
+                assert!(time.now >= shared_time.min(log_time), "seed {seed}");
                 let expires_at = time.compute_expiry(&head, Duration::from_secs(LIFETIME));
                 assert!(expires_at >= head.expires_at.min(true_time + LIFETIME), "seed {seed}");
                 assert!(time.now <= own_time.max(true_time), "seed {seed}");

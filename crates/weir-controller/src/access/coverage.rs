@@ -124,7 +124,8 @@ impl History {
     /// Adds the parts of the time until `end` in which the connector was enrolled. Without `start`, it begins with the
     /// first enrollment.
     fn add_gap(&mut self, start: Option<UnixMilliseconds>, end: UnixMilliseconds, reason: &'static str) {
-        let mut add_part = |start, end| self.gaps.push(Gap { start, end, missing_until: 0, reason, missing_entry_count: 0 });
+        let mut add_part =
+            |start, end| self.gaps.push(Gap { start, end, missing_until: 0, reason, missing_entry_count: 0 });
         if let Some(start) = start.filter(|_| self.periods.is_empty()) {
             add_part(start, end);
         }

@@ -88,3 +88,9 @@ CREATE TABLE IF NOT EXISTS console_logouts (
     id BIGINT NOT NULL PRIMARY KEY,
     logout_count BIGINT NOT NULL
 );
+
+-- One row, with the median clock of the relays and connectors, for the replicas that they do not poll.
+CREATE TABLE IF NOT EXISTS node_time (
+    id BIGINT NOT NULL PRIMARY KEY,
+    unix_seconds BIGINT NOT NULL
+);

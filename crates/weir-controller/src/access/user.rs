@@ -93,10 +93,15 @@ impl Controller {
             // A stream whose lease has ended says only when the connector stopped waiting.
             let is_contact = row.outcome != "reset" || row.reason.as_deref() == Some("application_reset");
             record_contact(device, if is_contact { time } else { row.started_at_ms / 1000 }, None);
-            row.reason
-                .into_iter()
-                .filter(|it| it != "application_reset")
-                .for_each(|reason| record_failure(service.clone(), reason, time));
+            let has_several_hosts = snapshot.contents().services.get(&service).is_some_and(|it| !it.has_single_host());
+            match (row.reason, row.destination) {
+                // A connector gives this reason for a failed lookup or connect, which says nothing of the other hosts.
+                (Some(reason), Some(host)) if reason == "service_down" && has_several_hosts => {
+                    record_failure(service, format!("host_unavailable {host}"), time)
+                }
+                (Some(reason), _) if reason != "application_reset" => record_failure(service, reason, time),
+                _ => {}
+            }
         }
         let query = sqlx::query("SELECT * FROM client_reports WHERE user_name = $1").bind(name.as_str());
         for row in query.fetch_all(&mut *self.access.acquire_connection(&self.database).await?).await? {

@@ -6,7 +6,12 @@ use weir_directory::Name;
 use weir_enrollment::api::Refusal;
 
 use super::api::{AdminReply, AdminRequest, NetworkStatus, Problems, TopologyEntry};
-use crate::{controller::Controller, error::Error, key_file, topology::describe_contents};
+use crate::{
+    controller::Controller,
+    error::Error,
+    key_file,
+    topology::{describe_contents, find_restricted_targets},
+};
 
 impl Controller {
     /// Returns `None` for a request that needs a transaction.
@@ -82,6 +87,8 @@ impl Controller {
             "SCIM removals blocked, see `weir admin allow-removals`".into(),
             blocked_token.into_iter().collect(),
         );
+        let restricted_targets = find_restricted_targets(&self.get_snapshot());
+        problems.insert("services whose target another service denies to some users".into(), restricted_targets);
         problems.retain(|_, names| !names.is_empty());
         Ok(problems)
     }

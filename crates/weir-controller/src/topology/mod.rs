@@ -2,6 +2,7 @@
 
 mod client_defaults;
 mod file;
+mod restricted_targets;
 mod services;
 mod values;
 
@@ -15,6 +16,7 @@ use weir_enrollment::api::Refusal;
 
 use file::Subject;
 pub(crate) use file::Topology;
+pub(crate) use restricted_targets::find_restricted_targets;
 pub use values::RoamingTimeout;
 pub(crate) use values::check_addresses;
 

@@ -14,7 +14,7 @@ use crate::{staff::sync_rows, support::*};
 
 /// Runs `command_line` through a proxy that holds its request from the TLS handshake until `run_meanwhile` has ended.
 /// The command is abandoned: the controller gets the request, and its reply is lost.
-async fn abandon_command(network: &Network, command_line: &str, run_meanwhile: impl AsyncFnOnce()) {
+pub async fn abandon_command(network: &Network, command_line: &str, run_meanwhile: impl AsyncFnOnce()) {
     let (listener, mut context) = (TcpListener::bind(reserve_address()).await.unwrap(), network.create_admin_context());
     context.admin.controllers = vec![listener.local_addr().unwrap().to_string()];
     let run_proxy = async {

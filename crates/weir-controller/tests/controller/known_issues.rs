@@ -18,3 +18,17 @@ async fn database_password_may_hold_the_characters_that_libpq_accepts() {
     let database = PostgreSql::start(reserve_address());
     Network::start_with(1, |config| config.database = Some(database.get_url().replace('@', ":Secret#1@"))).await;
 }
+
+/// See `journal/bugs/interface-53.md`.
+#[tokio::test]
+#[should_panic(expected = "the command accepts a technician's name")]
+async fn offline_admin_gets_no_technicians_name_from_the_key_alone() {
+    let mut network = Network::start().await;
+    network.invite("bo").await;
+    network.stop_replica(0).await;
+    for name in ["controller.db", "control-log"] {
+        let _ = std::fs::remove_file(network.get_path(&format!("replica-0/{name}")));
+    }
+    let result = network.run_admin("add-admin bo --offline --output @new").await;
+    assert!(result.is_err(), "the command accepts a technician's name");
+}

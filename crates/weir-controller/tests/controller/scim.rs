@@ -15,7 +15,7 @@ const USER_SCHEMA: &str = "urn:ietf:params:scim:schemas:core:2.0:User";
 
 pub struct Scim {
     pub api: Api,
-    token: String,
+    pub token: String,
 }
 
 impl Scim {

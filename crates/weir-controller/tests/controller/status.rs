@@ -3,7 +3,10 @@
 use std::time::Duration;
 
 use serde_json::{Value, json};
-use weir_directory::{Identity, SessionSummary};
+use weir_directory::{
+    Identity, SessionSummary,
+    access::{AccessEvent, StreamAccess, StreamEnd},
+};
 use weir_enrollment::{Client, get_unix_seconds};
 
 use crate::support::{postgresql::PostgreSql, *};
@@ -100,4 +103,55 @@ async fn device_keeps_its_name_after_its_revocation_and_differs_from_its_success
     expected.sort();
     assert_eq!(list_fields(&network.query_admin("show ada").await["devices"], "device"), expected);
     assert!(network.run_admin("sessions ad").await.unwrap_err().contains("is named ad"));
+}
+
+#[tokio::test]
+async fn status_names_a_service_whose_target_another_service_denies_to_its_users() {
+    let network = Network::start().await;
+    network.add_node("ada --group field").await;
+    let find_names = async |site: &str, target: &str| {
+        let services = format!(
+            "[[site]]\nname = 'leeds'\nconnectors = ['leeds-0']\n\
+             [[service]]\nname = 'admin-page'\nsite = 'york'\nport = 8443\nhosts = ['10.0.0.5', 'db.corp.example']\n\
+             [[service]]\nname = 'plant'\nsite = 'york'\nport = 8443\nhosts = ['10.1.0.0/16', 'plant.corp.example']\n\
+             [[service]]\nname = 'portal'\nsite = '{site}'\nport = 443\ntarget = '{target}'\n\
+             [[policy]]\ngroups = ['field']\nservices = ['portal']\n"
+        );
+        network.apply_topology(&format!("{TOPOLOGY}{services}")).await.unwrap();
+        let mut status = network.query_admin("status").await;
+        status["problems"]["services whose target another service denies to some users"].take()
+    };
+    for (site, target, is_denied) in [
+        ("york", "10.0.0.5:8443", true),
+        ("york", "db.corp.example:8443", true),
+        ("york", "10.0.0.5", false),
+        ("york", "10.0.0.6:8443", false),
+        ("york", "10.1.0.5:8443", false),
+        ("york", "plant.corp.example:8443", false),
+        ("leeds", "10.0.0.5:8443", false),
+    ] {
+        let expected = if is_denied { json!(["portal"]) } else { Value::Null };
+        assert_eq!(find_names(site, target).await, expected, "{target} at {site}");
+    }
+    network.run_admin("set-groups ada field ops").await.unwrap();
+    assert_eq!(find_names("york", "10.0.0.5:8443").await, Value::Null);
+}
+
+#[tokio::test]
+async fn failure_of_one_host_is_not_shown_as_that_of_its_service() {
+    let network = Network::start().await;
+    let service = "[[service]]\nname = 'plant'\nsite = 'york'\nport = 80\nhosts = ['*.plant.example']\n";
+    network.apply_topology(&format!("{TOPOLOGY}{service}")).await.unwrap();
+    let (connector, ada) = (network.add_node("york-0").await, network.add_node("ada").await);
+    let create_refusal = |(index, service, destination): (u64, &str, &str)| {
+        let AccessEvent::Stream(access) = create_stream_event(index, 0) else { unreachable!() };
+        let reason = "service_down".parse().ok();
+        let end = Some(StreamEnd { is_refused: true, reason, uploaded_bytes: 0, downloaded_bytes: 0 });
+        let (service, destination) = (service.parse().unwrap(), destination.parse().ok());
+        (&ada, AccessEvent::Stream(StreamAccess { service, destination, end, ..access }))
+    };
+    let refusals = [(0, "plant", "typo.plant.example:80"), (1, "ssh", "ssh.weir:22")].map(create_refusal);
+    connector.send_access_events(refusals.into()).await;
+    let reasons = list_fields(&network.query_admin("show ada").await["errors"], "reason");
+    assert_eq!(reasons, ["host_unavailable typo.plant.example:80", "service_down"]);
 }

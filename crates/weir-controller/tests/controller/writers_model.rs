@@ -1,7 +1,9 @@
 //! Seeded sequences in which admins, staff lists, SCIM, logins, tokens and expiries change the same people.
 //!
 //! The controller may refuse a command. The model checks the groups, tokens and revocations that follow, and that a
-//! connector enforces them for every credential that has ever been issued.
+//! connector enforces them for every credential that has ever been issued. A second test adds the steps of [`faults`].
+
+mod faults;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -66,6 +68,8 @@ struct Model {
     groups: BTreeMap<String, Value>,
     /// The technicians whom an admin has revoked, and not reinstated.
     revoked_names: BTreeSet<String>,
+    /// The provider's groups, by subject.
+    claims: BTreeMap<&'static str, &'static [&'static str]>,
     log: Vec<String>,
 }
 
@@ -141,6 +145,7 @@ impl Model {
     async fn sign_in(&mut self, subject: &'static str) {
         let (email, groups) = (self.choose_item(&NAMES), self.choose_item(&GROUP_SETS));
         self.provider.set_claims(subject, json!({ "email": email, "groups": groups }));
+        self.claims.insert(subject, groups);
         let result =
             self.provider.sign_in(&self.scim.api.network, subject, &format!("laptop-{}", self.log.len())).await;
         self.log.push(format!(
@@ -148,7 +153,13 @@ impl Model {
             result.as_ref().map(|it| it.identity.name())
         ));
         let Ok(node) = result else { return };
-        let name = node.identity.name().to_string();
+        self.check_login(node.identity.name().to_string(), subject).await;
+        self.laptops.push(Laptop { node, subject: Some(subject), is_revoked: false });
+    }
+
+    /// The provider has just confirmed `subject` for the technician `name`.
+    async fn check_login(&mut self, name: String, subject: &str) {
+        let groups = self.claims[subject];
         let user = self.users.iter().find(|user| user.external_id == subject);
         assert!(user.is_none_or(|user| user.is_active) && !self.revoked_names.contains(&name), "{:#?}", self.log);
         if self.has_groups_claim {
@@ -162,7 +173,6 @@ impl Model {
                 self.record_groups(&name, actual);
             }
         }
-        self.laptops.push(Laptop { node, subject: Some(subject), is_revoked: false });
     }
 
     async fn sync_staff(&mut self) {
@@ -315,7 +325,7 @@ fn list_groups(groups: &Value) -> Vec<String> {
     serde_json::from_value(groups.clone()).unwrap()
 }
 
-async fn run_sequence(seed: u64) {
+async fn run_sequence(seed: u64, has_faults: bool) {
     let (provider, has_groups_claim) = (Provider::start().await, seed % 2 == 1);
     let oidc = OidcConfig { groups_claim: has_groups_claim.then(|| "groups".into()), ..provider.create_config() };
     let scim = Scim::start_with(Some(oidc)).await;
@@ -333,9 +343,17 @@ async fn run_sequence(seed: u64) {
         rows: Rows::new(),
         groups: BTreeMap::new(),
         revoked_names: BTreeSet::new(),
+        claims: BTreeMap::new(),
         log: vec![format!("seed {seed}")],
     };
+    let mut faults = if has_faults { Some(faults::Faults::start(&model).await) } else { None };
     for _ in 0..STEP_COUNT {
+        if let Some(faults) = &mut faults
+            && model.rng.random_ratio(1, 4)
+        {
+            faults.run_step(&mut model).await;
+            model.check_access().await;
+        }
         match (model.rng.random_range(0..10), model.choose_item(&SUBJECTS)) {
             (0..=3, _) => model.run_admin_step().await,
             (4..=6, _) => model.run_scim_step().await,
@@ -349,12 +367,21 @@ async fn run_sequence(seed: u64) {
     model.scim.api.network.stop_replica(0).await;
 }
 
-/// `WEIR_MODEL_SEEDS=FIRST..END` runs other seeds.
-#[tokio::test]
-async fn access_follows_the_owner_of_each_field() {
-    let seeds = std::env::var("WEIR_MODEL_SEEDS").unwrap_or("0..4".into());
+/// `WEIR_MODEL_SEEDS=FIRST..END` replaces `default_seeds`.
+async fn run_sequences(default_seeds: &str, has_faults: bool) {
+    let seeds = std::env::var("WEIR_MODEL_SEEDS").unwrap_or(default_seeds.into());
     let (first_seed, end_seed) = seeds.split_once("..").unwrap();
     for seed in first_seed.parse().unwrap()..end_seed.parse().unwrap() {
-        run_sequence(seed).await;
+        run_sequence(seed, has_faults).await;
     }
+}
+
+#[tokio::test]
+async fn access_follows_the_owner_of_each_field() {
+    run_sequences("0..4", false).await;
+}
+
+#[tokio::test]
+async fn access_outlasts_renewals_expiries_freezes_and_restorations() {
+    run_sequences("0..2", true).await;
 }

@@ -118,7 +118,7 @@ fn stream_survives_a_forced_retirement_while_relays_and_its_client_cannot_renew(
 }
 
 /// Starts `node` with the wall clock that `specification` describes to libfaketime.
-fn start_with_fake_clock(node: &Node, specification: &str) -> Process {
+pub fn start_with_fake_clock(node: &Node, specification: &str) -> Process {
     let mut libraries =
         fs::read_dir("/usr/lib").unwrap().map(|it| it.unwrap().path().join("faketime/libfaketimeMT.so.1"));
     let library = libraries.find(|path| path.exists()).expect("the Debian package `libfaketime` is installed");

@@ -176,3 +176,28 @@ fn libpq_variables_do_not_affect_a_command_that_opens_no_database() {
     read_output(controller.create_command(&["admin", "revoke", "client-1"]).env("PGSERVICE", "reports"));
     assert!(read_error(controller.create_command(&["check-config"]).env("PGSERVICE", "reports")).contains("PGSERVICE"));
 }
+
+#[test]
+fn replica_with_a_slow_clock_that_no_node_polls_issues_no_expired_credential() {
+    let replicated = ReplicatedNetwork::start();
+    let (network, started_at) = (&replicated.network, weir_enrollment::get_unix_seconds());
+    let second = network.get_node(SECOND_CONTROLLER);
+    let addresses = vec![network.get_node(CONTROLLER).listen.unwrap().to_string()];
+    second.kill();
+    let version = network.apply_topology(|topology| topology.extend(toml! { controllers = addresses }));
+    network.wait_for_saved_directories(version);
+    let query = ["--command", "SELECT 'found' FROM node_time"];
+    let is_shared = || replicated.create_sql_command().args(query).output().unwrap().stdout.starts_with(b" found");
+    wait_until("the first replica has stored the nodes' time", is_shared);
+    let _process = crate::renewal::start_with_fake_clock(second, "-40d");
+    second.wait_for_events("caught_up", 2);
+
+    let token: Token = network.run_admin(&["invite", "ada"]).parse().unwrap();
+    let token = Token { controllers: vec![second.listen.unwrap().to_string()], ..token };
+    let state_directory = weir_directory::StateDirectory::new(network.directory().join("ada"));
+    let config = network.directory().join("ada.toml");
+    fs::write(&config, format!("state_directory = {:?}", state_directory.path())).unwrap();
+    read_output(create_command(&["enroll", &token.to_string(), "--config"]).arg(config));
+    let expires_at = state_directory.load_identity().unwrap().unwrap().credential().expires_at;
+    assert!(expires_at > started_at + 29 * 86_400, "{expires_at} at {started_at}");
+}
