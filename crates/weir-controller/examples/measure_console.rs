@@ -81,6 +81,7 @@ fn create_reports(directory: &Directory, nodes: &[Identity], users: &[Identity])
         let peers = nodes.iter().filter(|_| site.is_none());
         let load_percent = (8.0 + 75.0 * rng.random::<f64>().powi(2)) as u8;
         let report = NodeReport {
+            details: Some(Default::default()),
             is_synchronized: true,
             is_draining: false,
             is_accepting: true,

@@ -117,6 +117,7 @@ async fn measure_views(network: &Network, controller: &Controller, technician_co
     // Lets each replica read the new directory.
     tokio::time::sleep(Duration::from_secs(2)).await;
     let report = NodeReport {
+        details: Some(Default::default()),
         is_synchronized: true,
         is_draining: false,
         is_accepting: true,

@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 use sqlx::{AssertSqlSafe, Row, any::AnyRow};
 use tokio::sync::Semaphore;
 use weir_directory::{
-    AdmissionError, Credential, Directory, Name, ServiceHealth, SessionDevices, UnixSeconds, VerifyingKey, decode,
-    encode,
+    AdmissionError, Credential, Directory, Name, Role, ServiceHealth, SessionDevices, Trailing, UnixSeconds,
+    VerifyingKey, decode, encode,
 };
 use weir_enrollment::{
     api::{REPORT_INTERVAL, ReportRequest, ReportedState},
@@ -20,10 +20,11 @@ use weir_enrollment::{
 
 use crate::{
     account::Kind,
-    controller::Controller,
+    controller::{CONTROLLER_ACTOR, Controller},
     database::{get_unsigned, upsert_rows},
     error::{Error, refuse_input},
     session_reports::encode_sessions,
+    transaction::{Transaction, WriteMode},
 };
 
 /// Seconds without a report after which a node counts as offline.
@@ -90,6 +91,16 @@ pub struct ServiceEntry {
     /// The best among the site's connectors.
     pub health: ServiceState,
     pub connectors: BTreeMap<Name, ServiceState>,
+    /// The `weir admin` of version 0.3.0 refuses a longer entry, so only JSON has it.
+    #[serde(skip_deserializing, serialize_with = "serialize_as_text_only")]
+    pub down_causes: DownCauses,
+}
+
+/// By connector, a code for why it finds a service to be down.
+pub type DownCauses = BTreeMap<Name, Name>;
+
+fn serialize_as_text_only<S: serde::Serializer>(causes: &DownCauses, serializer: S) -> Result<S::Ok, S::Error> {
+    if serializer.is_human_readable() { causes.serialize(serializer) } else { serializer.serialize_unit() }
 }
 
 /// The names that need attention, by what is wrong with them.
@@ -110,8 +121,8 @@ pub(crate) struct Fleet<'a> {
 }
 
 impl Controller {
-    /// `credential` has a valid signature, and the caller holds its key. It takes no write lock, and one of
-    /// `queue_slots` for each row.
+    /// `credential` has a valid signature, and the caller holds its key. It takes one of `queue_slots` for
+    /// each row, and the write lock only when a connector changes its release.
     pub(crate) async fn save_report(
         &self,
         credential: &Credential,
@@ -131,7 +142,7 @@ impl Controller {
         let request = SessionDevices::decode_message(bytes, |it: &mut ReportRequest| {
             it.sessions.as_deref_mut().unwrap_or_default()
         });
-        let ReportRequest { state, sessions } =
+        let (ReportRequest { state, sessions }, details) =
             request.ok_or_else(|| refuse_input(None, "the request is malformed"))?;
         let save_row = async |table, report: Vec<u8>| {
             let _queue_slot = queue_slots.acquire().await;
@@ -141,7 +152,15 @@ impl Controller {
             })
             .await
         };
-        save_row("node_reports", encode(&state)).await?;
+        // A replica of version 0.3.0 ignores a report with details, so they are stored only if they have a cause.
+        let stored_details = Trailing(details.as_ref().filter(|it| !it.down_causes.is_empty()));
+        save_row("node_reports", encode(&(&state, stored_details))).await?;
+        if *role == Role::Connector
+            && details.as_ref().is_none_or(|it| !it.is_standby)
+            && let Err(error) = self.record_target_reader(name, details.is_some()).await
+        {
+            tracing::error!(event = "request_failed", endpoint = "report", %error);
+        }
         let Some(sessions) = sessions else { return Ok(()) };
         if let Err(error) = self.save_final_contacts(name, &sessions).await {
             tracing::error!(event = "request_failed", endpoint = "report", %error);
@@ -149,8 +168,20 @@ impl Controller {
         save_row("session_reports", encode_sessions(&sessions)).await
     }
 
+    async fn record_target_reader(&self, connector: &Name, is_reader: bool) -> Result<(), Error> {
+        let is_outdated = self.get_snapshot().contents().is_target_reader_outdated(connector, is_reader);
+        if is_outdated && self.check_caught_up().is_ok() {
+            let set_reader = |transaction: &mut Transaction<'_>| {
+                transaction.contents.set_target_reader(connector, is_reader);
+                Ok(())
+            };
+            self.write(CONTROLLER_ACTOR, WriteMode::Command, set_reader).await?;
+        }
+        Ok(())
+    }
+
     pub(crate) async fn load_fleet<'a>(&self, directory: &'a Directory) -> Result<Fleet<'a>, Error> {
-        let reports = self.load_reports("node_reports", |bytes| decode(bytes)).await?;
+        let reports = self.load_reports("node_reports", decode_state).await?;
         let mut unreported = self.poll_contacts.list_polling_nodes();
         unreported.retain(|name| self.has_database_failed.load(Ordering::Relaxed) || !reports.contains_key(name));
         unreported.extend(self.poll_contacts.list_outdated_nodes(Duration::from_secs(CONTACT_TIMEOUT)));
@@ -227,7 +258,12 @@ impl Fleet<'_> {
             let connectors = self.directory.mesh().get_connectors(&service.site).iter();
             let connectors: BTreeMap<_, _> = connectors.map(|it| (it.clone(), get_health(it, name))).collect();
             let health = connectors.values().copied().min().unwrap_or(ServiceState::Offline);
-            ServiceEntry { name: name.clone(), site: service.site.clone(), health, connectors }
+            let find_cause = |(connector, state): (&Name, &ServiceState)| {
+                let (_, report) = self.reports.get(connector).filter(|_| *state == ServiceState::Down)?;
+                Some((connector.clone(), report.report.details.as_ref()?.down_causes.get(name)?.clone()))
+            };
+            let down_causes = connectors.iter().filter_map(find_cause).collect();
+            ServiceEntry { name: name.clone(), site: service.site.clone(), health, connectors, down_causes }
         };
         self.directory.contents().services.iter().map(create_entry).collect()
     }
@@ -319,6 +355,12 @@ impl Fleet<'_> {
     fn is_serving(&self, name: &Name) -> bool {
         matches!(self.get_health(name), NodeHealth::Ok | NodeHealth::Outdated)
     }
+}
+
+fn decode_state(bytes: &[u8]) -> Option<ReportedState> {
+    let (mut state, Trailing(details)): (ReportedState, _) = decode(bytes)?;
+    state.report.details = details;
+    Some(state)
 }
 
 /// Returns the name that JSON has for a unit variant.

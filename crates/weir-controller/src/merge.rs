@@ -163,9 +163,9 @@ impl Transaction<'_> {
         let mut ids = map_group_ids(later, merged, |_| true);
         ids.extend(later.users.iter().map(|(_, id)| (*id, *id)));
         merged.users.replace_all(collect_table(&later.users));
-        let mut services = collect_table(&later.services);
+        let mut services = later.collect_services();
         services.values_mut().for_each(|it| it.allowed_groups = translate_groups(&it.allowed_groups, &ids));
-        merged.services.replace_all(services);
+        merged.replace_services(services);
         merged.settings.replace_all(collect_table(&later.settings));
         merged.client_defaults.replace_all(collect_table(&later.client_defaults));
         let regions = merged.relays.iter().map(|(_, relay)| (relay.region.clone(), ()));

@@ -126,5 +126,5 @@ pub(crate) fn encode_sessions(sessions: &[SessionSummary]) -> Vec<u8> {
 }
 
 fn decode_sessions(bytes: &[u8]) -> Option<Vec<SessionSummary>> {
-    SessionDevices::decode_message(bytes, Vec::as_mut_slice)
+    SessionDevices::decode_message(bytes, Vec::as_mut_slice).map(|(sessions, _)| sessions)
 }

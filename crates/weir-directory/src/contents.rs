@@ -4,7 +4,9 @@ use std::{sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Fingerprint, GroupId, Name, PublicKeys, Record, Role, Service, Table, UnknownRecordError, table::Key};
+use crate::{
+    Fingerprint, GroupId, Name, PublicKeys, Record, Role, Service, Table, TargetAddress, UnknownRecordError, table::Key,
+};
 
 /// The key of the only entry of [`Contents::settings`].
 const NETWORK_KEY: &str = "network";
@@ -93,6 +95,10 @@ pub struct Contents {
     pub identities: Table<IdentityOverride>,
     /// The id that stands in `allowed_groups` for a technician whom a policy names. Clients learn only their own.
     pub users: Table<GroupId>,
+    /// By service. See [`Self::get_target`].
+    pub(crate) private_targets: Table<TargetAddress>,
+    /// Whether a connector reads `private_targets`. Only those of sites that have had version 0.3.0 need an entry.
+    pub(crate) target_readers: Table<bool>,
     /// The devices that were revoked alone, by name and generation. The value is the generation.
     pub(crate) revoked_devices: Table<u64, (Name, u64)>,
     /// This table and the next five hold what releases without the log published. Nothing is added to them.
@@ -131,7 +137,9 @@ macro_rules! for_each_table {
             admins(11, false),
             token_groups(13, false),
             revoked_devices(15, true),
-            users(17, false)
+            users(17, false),
+            private_targets(19, false),
+            target_readers(21, false)
         )
     };
 }

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{Name, ServiceHealth};
+use crate::{Name, ServiceHealth, Trailing};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeReport {
@@ -23,6 +23,18 @@ pub struct NodeReport {
     pub address_probes: BTreeMap<(Name, String), bool>,
     /// The lowest recent RTT of a relay's link to each relay and connector.
     pub peer_rtts: BTreeMap<Name, Duration>,
+    /// A relay has none, nor has a connector of version 0.3.0. It follows the message and its [`SessionDevices`].
+    #[serde(skip)]
+    pub details: Option<ConnectorDetails>,
+}
+
+/// A connector that sends it reads private targets.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ConnectorDetails {
+    /// The process has not taken over from its predecessor, which may be of another release.
+    pub is_standby: bool,
+    /// A code for why each service that is down has failed its last connect.
+    pub down_causes: BTreeMap<Name, Name>,
 }
 
 /// A client's session, as its connector sees it.
@@ -39,7 +51,7 @@ pub struct SessionSummary {
 }
 
 /// The `device` of each session in a list.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct SessionDevices(Vec<Name>);
 
 impl SessionDevices {
@@ -49,16 +61,18 @@ impl SessionDevices {
         devices.filter(|devices| !devices.is_empty()).map(Self)
     }
 
-    /// Decodes a message that may be followed by the devices of the sessions that `select_sessions` returns.
+    /// Decodes a message that may be followed by the devices of the sessions that `select_sessions` returns, and then
+    /// by a connector's details.
     pub fn decode_message<T: DeserializeOwned>(
         bytes: &[u8],
         select_sessions: impl FnOnce(&mut T) -> &mut [SessionSummary],
-    ) -> Option<T> {
+    ) -> Option<(T, Option<ConnectorDetails>)> {
         let (mut message, suffix) = postcard::take_from_bytes(bytes).ok()?;
-        if !suffix.is_empty() {
-            let (Self(devices), sessions) = (crate::decode_prefix(suffix)?, select_sessions(&mut message));
-            sessions.iter_mut().zip(devices).for_each(|(session, device)| session.device = Some(device));
+        if suffix.is_empty() {
+            return Some((message, None));
         }
-        Some(message)
+        let (Self(devices), Trailing(details)) = crate::decode_prefix(suffix)?;
+        select_sessions(&mut message).iter_mut().zip(devices).for_each(|(it, device)| it.device = Some(device));
+        Some((message, details))
     }
 }

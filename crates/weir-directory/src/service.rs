@@ -27,6 +27,7 @@ pub struct Service {
     /// All ports, starting with `port`. It is empty if the only one is the TCP port `port`.
     pub ports: Vec<PortRange>,
     /// What a connector dials unless its file has a target. Without either, it dials the host that was asked for.
+    /// In a directory it may be a placeholder: see [`crate::Contents::get_target`].
     pub target: Option<TargetAddress>,
 }
 

@@ -19,9 +19,12 @@ pub async fn send_report(
     request: &ReportRequest,
 ) -> Result<(), Error> {
     let client = Client::for_node(dialer, identity, directory);
-    if let Some(devices) = request.sessions.as_deref().and_then(SessionDevices::extract) {
-        match client.send_request(REPORT_PATH, &(request, devices), REPORT_INTERVAL).await {
-            // A controller of version 0.3.0 refuses the devices.
+    let (devices, details) =
+        (request.sessions.as_deref().and_then(SessionDevices::extract), request.state.report.details.as_ref());
+    if devices.is_some() || details.is_some() {
+        let message = (request, devices.unwrap_or_default(), Trailing(details));
+        match client.send_request(REPORT_PATH, &message, REPORT_INTERVAL).await {
+            // A controller of version 0.3.0 refuses both additions.
             Err(Error::Refused(Refusal::InvalidRequest(_))) => {}
             result => return result,
         }

@@ -154,6 +154,7 @@ async fn create_report(
         linked_relay_count: counts.iter().map(|it| it.1).max()?,
         services: Vec::new(),
         address_probes,
+        details: None,
         peer_rtts: workers.call_all(|worker| worker.relay.list_peer_rtts()).await.into_iter().flatten().collect(),
     })
 }

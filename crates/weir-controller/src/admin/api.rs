@@ -1,6 +1,6 @@
 //! The messages between `weir admin` and the controller. Every request is safe to repeat.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use aws_lc_rs::digest::{SHA256, digest};
 use serde::{Deserialize, Serialize};
@@ -13,7 +13,7 @@ pub use crate::{
     account::{AdminRole, Kind},
     audit::{AuditFilter, AuditVerification},
     entry::{AuditEntry, Recovery},
-    fleet::{NodeEntry, NodeHealth, Problems, ServiceEntry, ServiceState},
+    fleet::{DownCauses, NodeEntry, NodeHealth, Problems, ServiceEntry, ServiceState},
     identities::{DeviceSummary, GrantSummary, IdentityState, IdentitySummary, Invitee, Roster},
     invitation::{InviteReply, InviteRequest, IssuedToken},
     session_reports::SessionEntry,
@@ -87,6 +87,7 @@ pub enum AdminRequest {
     Recover { approval: Approval<Vec<Change>> },
     Link { name: Name, subject: Option<String> },
     AllowRemovals { count: usize },
+    ListDownCauses,
 }
 
 impl AdminRequest {
@@ -100,6 +101,7 @@ impl AdminRequest {
                 | Self::GetIdentity { .. }
                 | Self::ListNodes
                 | Self::ListServices
+                | Self::ListDownCauses
                 | Self::ListSessions { .. }
                 | Self::GetAudit { .. }
                 | Self::SearchAudit(_)
@@ -184,6 +186,8 @@ pub enum AdminReply {
     Revoked {
         voided_tokens: Vec<Name>,
     },
+    /// By service.
+    DownCauses(BTreeMap<Name, DownCauses>),
 }
 
 impl AdminReply {

@@ -16,7 +16,7 @@ use weir_transport::Dialer;
 use super::{
     api::{
         ADMIN_PATH, AdminReply, AdminRequest, AdminResponse, AdminRole, Approval, AuditVerification, InviteRequest,
-        Invitee, IssuedToken, Kind, NetworkStatus, RequestOptions, Roster, SKIP_CONTEXT, SyncRequest,
+        Invitee, IssuedToken, Kind, NetworkStatus, RequestOptions, Roster, SKIP_CONTEXT, ServiceState, SyncRequest,
         compute_preview_digest,
     },
     api_token::ApiToken,
@@ -214,7 +214,16 @@ impl AdminRun<'_> {
             AdminReply::AuditVerification(result) => format_json(&result),
             AdminReply::Devices(entries) => format_rows(&entries, self.is_json),
             AdminReply::Nodes(entries) => format_rows(&entries, self.is_json),
-            AdminReply::Services(entries) => format_rows(&entries, self.is_json),
+            AdminReply::Services(mut entries) => {
+                // A controller of version 0.3.0 refuses the request.
+                if entries.iter().any(|entry| entry.connectors.values().any(|it| *it == ServiceState::Down))
+                    && let Ok(AdminReply::DownCauses(mut causes)) =
+                        self.send_request(AdminRequest::ListDownCauses).await.map(|response| response.reply)
+                {
+                    entries.iter_mut().for_each(|it| it.down_causes = causes.remove(&it.name).unwrap_or_default());
+                }
+                format_rows(&entries, self.is_json)
+            }
             AdminReply::Sessions(entries) => format_rows(&entries, self.is_json),
             AdminReply::User(details) => match self.send_request(AdminRequest::ListNodes).await?.reply {
                 AdminReply::Nodes(nodes) => super::access::format_user(&details, &nodes, self.is_json),

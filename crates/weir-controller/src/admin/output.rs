@@ -245,7 +245,10 @@ impl TableRow for ServiceEntry {
     const HEADER: &[&str] = &["NAME", "SITE", "HEALTH", "CONNECTORS"];
 
     fn format_cells(&self) -> Vec<String> {
-        let connectors = self.connectors.iter().map(|(name, health)| format!("{name}={}", format_variant(health)));
+        let connectors = self.connectors.iter().map(|(name, health)| {
+            let cause = self.down_causes.get(name).map(|cause| format!("({cause})"));
+            format!("{name}={}{}", format_variant(health), cause.unwrap_or_default())
+        });
         let connectors = connectors.collect::<Vec<_>>().join(" ");
         vec![self.name.to_string(), self.site.to_string(), format_variant(self.health), connectors]
     }

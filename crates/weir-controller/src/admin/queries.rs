@@ -44,6 +44,11 @@ impl Controller {
             }
             AdminRequest::ListNodes => AdminReply::Nodes(self.load_fleet(directory).await?.list_nodes()),
             AdminRequest::ListServices => AdminReply::Services(self.load_fleet(directory).await?.list_services()),
+            AdminRequest::ListDownCauses => {
+                let entries = self.load_fleet(directory).await?.list_services().into_iter();
+                let entries = entries.filter(|entry| !entry.down_causes.is_empty());
+                AdminReply::DownCauses(entries.map(|entry| (entry.name, entry.down_causes)).collect())
+            }
             AdminRequest::ListSessions { name } => AdminReply::Sessions(self.list_sessions(name.as_ref()).await?),
             AdminRequest::ListAccesses(filter) => {
                 let (rows, is_truncated) = self.list_accesses(filter.clone()).await?;

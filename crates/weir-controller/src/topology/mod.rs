@@ -159,7 +159,7 @@ fn replace_contents(contents: &mut Contents, topology: &Topology<'_>, ids: BTree
     contents.connectors.replace_all(connectors);
     contents.regions.replace_all(map_values(&topology.regions, |_, _| ()));
     contents.sites.replace_all(map_values(&topology.sites, |_, _| ()));
-    contents.services.replace_all(map_values(&topology.services, |_, declaration| Service {
+    contents.replace_services(map_values(&topology.services, |_, declaration| Service {
         allowed_groups: declaration.subjects.iter().map(|subject| ids[subject]).collect(),
         ..declaration.service.clone()
     }));
@@ -213,10 +213,10 @@ pub(crate) fn describe_contents(contents: &Contents) -> BTreeMap<(&'static str, 
     let group_names = GroupNames::new(contents);
     let user_names: HashMap<_, _> = contents.users.iter().map(|(name, id)| (id, name)).collect();
     let describe_relay = |relay: &Relay| format!("region {}, addresses [{}]", relay.region, relay.addresses.join(" "));
-    let describe_service = |service: &Service| {
+    let describe_service = |(name, service): (&Name, &Service)| {
         let groups = join_names(&group_names.get_names(&service.allowed_groups));
         let mut hosts: String = service.hosts.iter().map(|host| format!(", host {host}")).collect();
-        hosts.extend(service.target.as_ref().map(|target| format!(", target {target}")));
+        hosts.extend(contents.get_target(name, service).map(|target| format!(", target {target}")));
         hosts.extend(service.keep_streams.map(|is_kept| format!(", keep_streams {is_kept}")));
         let timeout = service.roaming_timeout.map(|it| format!(", roaming_timeout {}", format_duration(it)));
         let ports = match service.ports.is_empty() {
@@ -236,7 +236,7 @@ pub(crate) fn describe_contents(contents: &Contents) -> BTreeMap<(&'static str, 
         .chain(describe_table("group", &contents.groups, |_| String::new()))
         .chain(describe_table("relay", &contents.relays, describe_relay))
         .chain(describe_table("connector", &contents.connectors, |connector| format!("site {}", connector.site)))
-        .chain(describe_table("service", &contents.services, describe_service))
+        .chain(contents.services.iter().map(|entry| (("service", entry.0.clone()), describe_service(entry))))
         .chain(describe_table("client-default", &contents.client_defaults, String::clone))
         .chain(contents.get_roaming_timeout().map(describe_timeout))
         .collect()

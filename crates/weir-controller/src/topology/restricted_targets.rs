@@ -11,7 +11,7 @@ pub(crate) fn find_restricted_targets(snapshot: &Snapshot) -> BTreeSet<Name> {
     let directory = &snapshot.directory;
     let services = directory.contents().services.iter();
     let mut pairs: Vec<_> = services
-        .flat_map(|(name, service)| list_restricting_services(directory, service).map(move |other| (name, other)))
+        .flat_map(|(name, service)| list_restricting_services(directory, name, service).map(move |other| (name, other)))
         .collect();
     let (mut names, mut accounts) = (BTreeSet::new(), snapshot.accounts.iter());
     while !pairs.is_empty()
@@ -29,8 +29,12 @@ pub(crate) fn find_restricted_targets(snapshot: &Snapshot) -> BTreeSet<Name> {
 }
 
 /// Iterates over the services of the same site that list the target of `service`, and lack one of its groups.
-fn list_restricting_services<'a>(directory: &'a Directory, service: &'a Service) -> impl Iterator<Item = &'a Name> {
-    service.target.iter().flat_map(move |target| {
+fn list_restricting_services<'a>(
+    directory: &'a Directory,
+    name: &Name,
+    service: &'a Service,
+) -> impl Iterator<Item = &'a Name> + use<'a> {
+    directory.contents().get_target(name, service).into_iter().flat_map(move |target| {
         let address = target.host.parse::<IpAddr>().ok().map(|address| address.to_canonical());
         let host = address.map_or_else(|| target.host.to_ascii_lowercase(), |address| address.to_string());
         let ports = list_target_ports(service, target.port);

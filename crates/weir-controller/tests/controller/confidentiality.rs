@@ -70,3 +70,39 @@ async fn key_and_database_do_not_give_a_delivered_token() {
         sqlx::query_scalar("SELECT COUNT(*) FROM delivery_seeds").fetch_one(&pool.unwrap()).await.unwrap();
     assert_eq!(seed_count, 0);
 }
+
+#[tokio::test]
+async fn client_gets_a_target_only_while_a_connector_of_its_site_reads_no_private_one() {
+    let topology = TOPOLOGY.replace("port = 22\n", "port = 22\ntarget = 'vault.internal:2222'\n");
+    let mut network = Network::start().await;
+    network.apply_topology(&topology).await.unwrap();
+    let (mut relay, connector) = (network.add_node("relay-0").await, network.add_node("york-0").await);
+    let mut is_public = async |network: &Network| {
+        relay.synchronize_directory().await;
+        let (name, contents) = ("ssh".parse().unwrap(), relay.directory.contents());
+        let target = contents.get_target(&name, contents.services.get("ssh").unwrap());
+        assert_eq!(target.unwrap().to_string(), "vault.internal:2222");
+        assert!(network.run_admin("topology").await.unwrap().contains("target vault.internal:2222"));
+        assert_eq!(network.apply_topology(&topology).await.unwrap(), "No changes.\n");
+        let bytes = weir_directory::encode(&relay.directory.create_update(0, weir_directory::Scope::Public));
+        String::from_utf8_lossy(&bytes).contains("vault")
+    };
+    assert!(!is_public(&network).await);
+    let version = network.get_version().await;
+    connector.send_report().await;
+    assert!(!is_public(&network).await && network.get_version().await == version);
+    // Version 0.3.0 sends no details.
+    connector.send_edited_report(None, &[], |report| report.details = None).await;
+    assert!(is_public(&network).await);
+    connector.send_edited_report(None, &[], |report| report.details.as_mut().unwrap().is_standby = true).await;
+    assert!(is_public(&network).await);
+    network.run_admin("backup @backup.db").await.unwrap();
+    connector.send_report().await;
+    assert!(!is_public(&network).await);
+    network.restore_disk(Some("backup.db")).await;
+    network.run_admin("skip-catch-up").await.unwrap();
+    network.invite("ada").await;
+    is_public(&network).await;
+    connector.send_report().await;
+    assert!(!is_public(&network).await);
+}

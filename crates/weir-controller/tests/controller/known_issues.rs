@@ -32,3 +32,12 @@ async fn offline_admin_gets_no_technicians_name_from_the_key_alone() {
     let result = network.run_admin("add-admin bo --offline --output @new").await;
     assert!(result.is_err(), "the command accepts a technician's name");
 }
+
+/// See `journal/bugs/directory-leak.md`.
+#[tokio::test]
+#[should_panic(expected = "the laptop holds a service of another group")]
+async fn laptop_holds_only_the_services_of_its_groups() {
+    let network = Network::start().await;
+    let ada = network.add_node("ada --group field").await;
+    assert!(ada.directory.contents().services.get("ssh").is_none(), "the laptop holds a service of another group");
+}

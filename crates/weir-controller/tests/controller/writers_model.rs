@@ -70,6 +70,8 @@ struct Model {
     revoked_names: BTreeSet<String>,
     /// The provider's groups, by subject.
     claims: BTreeMap<&'static str, &'static [&'static str]>,
+    /// A catch-up has been skipped, so a token for one device keeps its groups until its use, even without other devices.
+    may_lack_devices: bool,
     log: Vec<String>,
 }
 
@@ -109,7 +111,8 @@ impl Model {
 
     async fn invite_name(&mut self, name: &str) {
         let (device, groups) = (self.choose_item(&[None, Some("tablet")]), self.choose_item(&GROUP_SETS));
-        let (has_groups, expires) = (self.rng.random(), self.rng.random_ratio(1, 20));
+        let (has_groups, expires) = (self.rng.random::<bool>(), self.rng.random_ratio(1, 20));
+        let has_groups = has_groups && !(self.may_lack_devices && device.is_some());
         let mut command = format!("invite {name} --re-enroll");
         command.extend(device.map(|device| format!(" --device {device}")));
         command.extend(Some(format!(" --group {}", groups.join(","))).filter(|_| has_groups));
@@ -344,6 +347,7 @@ async fn run_sequence(seed: u64, has_faults: bool) {
         groups: BTreeMap::new(),
         revoked_names: BTreeSet::new(),
         claims: BTreeMap::new(),
+        may_lack_devices: false,
         log: vec![format!("seed {seed}")],
     };
     let mut faults = if has_faults { Some(faults::Faults::start(&model).await) } else { None };

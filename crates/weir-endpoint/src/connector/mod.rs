@@ -121,7 +121,12 @@ impl Connector {
         let endorsed = shared.clone();
         state.tasks.spawn(control_plane.clone().renew_endorsements(move |signed| endorsed.set_endorsement(signed)));
         let (report_shared, sessions_shared) = (shared.clone(), shared.clone());
-        let get_report = move || ready(Some(report_shared.create_report()));
+        let report_targets = targets.clone();
+        let get_report = move || {
+            let (is_standby, down_causes) = (report_shared.is_standby(), report_targets.list_down_causes());
+            let details = Some(weir_directory::ConnectorDetails { is_standby, down_causes });
+            ready(Some(weir_directory::NodeReport { details, ..report_shared.create_report() }))
+        };
         let get_sessions = move || summarize_sessions(sessions_shared.clone());
         state.tasks.spawn(control_plane.clone().send_reports(get_report, get_sessions));
         Ok(Self {

@@ -1,6 +1,6 @@
 //! Probes every target from the start, so that its health is known before a stream needs it.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, io::ErrorKind, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use tokio::{runtime::Handle, sync::Semaphore, task::JoinSet, time::sleep};
@@ -20,9 +20,26 @@ fn get_max_probe_count() -> usize {
     MAX_COUNT as usize
 }
 
+/// Returns the code by which `weir admin status` names a probe's `error`.
+fn classify_error(error: &ConnectError) -> &'static str {
+    match error {
+        ConnectError::NotAllowed(_) => "address_not_allowed",
+        ConnectError::Service(error) => match error.kind() {
+            ErrorKind::ConnectionRefused => "connection_refused",
+            ErrorKind::TimedOut => "timeout",
+            ErrorKind::NotFound => "name_not_found",
+            ErrorKind::HostUnreachable | ErrorKind::NetworkUnreachable => "no_route",
+            _ => "other_error",
+        },
+        _ => "other_error",
+    }
+}
+
 /// Dropping it ends the probes.
 pub struct HealthMonitor {
     results: Arc<Mutex<BTreeMap<Name, Result<(), ConnectError>>>>,
+    /// From [`classify_error`], for the services whose last probe has failed.
+    causes: Arc<Mutex<BTreeMap<Name, &'static str>>>,
     _tasks: JoinSet<()>,
 }
 
@@ -30,9 +47,9 @@ impl HealthMonitor {
     pub fn start(runtime: &Handle, probes: impl Iterator<Item = (Name, Arc<TargetDialer>, TargetAddress)>) -> Self {
         let (results, permits) =
             (Arc::<Mutex<BTreeMap<_, _>>>::default(), Arc::new(Semaphore::new(get_max_probe_count())));
-        let mut tasks = JoinSet::new();
+        let (mut tasks, causes) = (JoinSet::new(), Arc::<Mutex<BTreeMap<_, _>>>::default());
         for (service, dialer, address) in probes {
-            let (results, permits) = (results.clone(), permits.clone());
+            let (results, causes, permits) = (results.clone(), causes.clone(), permits.clone());
             let probe_forever = async move {
                 let mut logged_error = None;
                 loop {
@@ -46,6 +63,10 @@ impl HealthMonitor {
                                 tracing::warn!(event = "service_probe_failed", %service, %error);
                             }
                             logged_error = error;
+                            match &result {
+                                Ok(()) => causes.lock().remove(&service),
+                                Err(error) => causes.lock().insert(service.clone(), classify_error(error)),
+                            };
                             results.lock().insert(service.clone(), result);
                         }
                     }
@@ -55,7 +76,12 @@ impl HealthMonitor {
             };
             tasks.spawn_on(probe_forever, runtime);
         }
-        Self { results, _tasks: tasks }
+        Self { results, causes, _tasks: tasks }
+    }
+
+    pub fn list_causes(&self) -> BTreeMap<Name, Name> {
+        let parse_code = |code: &str| code.parse().expect("a code has only the characters of a name");
+        self.causes.lock().iter().map(|(service, code)| (service.clone(), parse_code(code))).collect()
     }
 
     /// Returns the latest result for each service that was probed since the last call.

@@ -175,8 +175,14 @@ impl Targets {
         let site = contents.connectors.get(connector_name.as_str()).map(|entry| &entry.site);
         let list_services = || contents.services.iter().filter(|(_, service)| Some(&service.site) == site);
         let mut sources = self.sources.lock();
-        if !list_services().eq(&sources.1) {
-            sources.1 = list_services().map(|(name, service)| (name.clone(), service.clone())).collect();
+        let is_unchanged = |((name, service), (stored_name, stored)): ((&Name, &Service), (&Name, &Service))| {
+            name == stored_name && service.equals_with_target(contents.get_target(name, service), stored)
+        };
+        if list_services().count() != sources.1.len() || !list_services().zip(&sources.1).all(is_unchanged) {
+            let add_target = |(name, service): (&Name, &Service)| {
+                (name.clone(), Service { target: contents.get_target(name, service).cloned(), ..service.clone() })
+            };
+            sources.1 = list_services().map(add_target).collect();
             self.replace_table(&sources.0, &sources.1);
         }
     }
@@ -352,6 +358,11 @@ impl Targets {
             ConnectError::NotAllowed(_) | ConnectError::Excluded(_) => Reason::AddressNotAllowed,
             ConnectError::NoPort { .. } | ConnectError::Shortage(_) => Reason::ServiceLimit,
         }
+    }
+
+    /// Returns the code of each service whose last probe has failed.
+    pub fn list_down_causes(&self) -> BTreeMap<Name, Name> {
+        self.table.read().monitor.list_causes()
     }
 
     /// Called about once a second.

@@ -19,6 +19,7 @@ impl ConnectorShared {
             services: self.list_service_health().into_iter().collect(),
             address_probes: Default::default(),
             peer_rtts: Default::default(),
+            details: None,
         }
     }
 

@@ -221,4 +221,10 @@ fn failure_of_one_host_is_not_blamed_on_its_service() {
         let has_cause = |it: &Value| it["service"] == "wiki" && it["error"].to_string().contains("allowed_networks");
         connector.read_events("service_probe_failed").iter().any(has_cause)
     });
+    wait_until("the list of services says why wiki is down", || {
+        fixture.network.run_admin(&["services"]).contains("connector-0=down(address_not_allowed)")
+    });
+    wait_until("the help desk sees the host", || {
+        fixture.network.run_admin(&["show", "client-0"]).contains(&format!("host_unavailable {host}"))
+    });
 }

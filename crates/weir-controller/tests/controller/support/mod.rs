@@ -426,7 +426,17 @@ impl Node {
 
     /// `peers` are the nodes to which this one has a link.
     pub async fn send_report_with(&self, sessions: Option<Vec<SessionSummary>>, peers: &[&str]) {
-        let report = NodeReport {
+        self.send_edited_report(sessions, peers, |_| {}).await;
+    }
+
+    pub async fn send_edited_report(
+        &self,
+        sessions: Option<Vec<SessionSummary>>,
+        peers: &[&str],
+        edit_report: impl FnOnce(&mut NodeReport),
+    ) {
+        let mut report = NodeReport {
+            details: (self.identity.credential().role == Role::Connector).then(Default::default),
             is_synchronized: true,
             is_draining: false,
             is_accepting: true,
@@ -437,6 +447,7 @@ impl Node {
             address_probes: Default::default(),
             peer_rtts: peers.iter().map(|name| (name.parse().unwrap(), Duration::ZERO)).collect(),
         };
+        edit_report(&mut report);
         let state =
             ReportedState { version: "1".parse().unwrap(), directory_version: self.directory.version(), report };
         weir_enrollment::send_report(&create_dialer(), &self.identity, None, &ReportRequest { state, sessions })

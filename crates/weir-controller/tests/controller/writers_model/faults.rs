@@ -59,6 +59,9 @@ impl Faults {
         if has_branch {
             network.run_admin("skip-catch-up").await.unwrap();
             network.run_admin(&format!("add-token branch-{} --role auditor", model.log.len())).await.unwrap();
+            // The skip may void a valid token. A void one must stay so.
+            model.tokens.retain(|token| !token.is_valid);
+            model.may_lack_devices = true;
         }
         relay.synchronize_directory().await;
     }

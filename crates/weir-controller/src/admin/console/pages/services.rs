@@ -103,8 +103,11 @@ impl View<'_> {
             ("Ports", html! { (format_ports(service)) }),
             ("Hosts", render_optional(Some(hosts.join(", ")).filter(|text| !text.is_empty()))),
         ];
-        facts.extend(service.target.as_ref().map(|target| ("Target", html! { (target) })));
-        let render_connector = |(name, state)| html! { td { (render_node_link(name)) } td { (render_state(state)) } };
+        facts.extend(self.snapshot.contents().get_target(&name, service).map(|target| ("Target", html! { (target) })));
+        let render_connector = |(name, state)| {
+            let cause = entry.down_causes.get(name);
+            html! { td { (render_node_link(name)) } td { (render_state(state)) @if let Some(cause) = cause { " " code { (cause) } } } }
+        };
         let connector_rows = entry.connectors.iter().map(render_connector);
         let filter = AccessFilter { service: Some(name.clone()), limit: RECENT_ROW_COUNT, ..AccessFilter::default() };
         let body = html! {
