@@ -12,6 +12,7 @@ use crate::{
     account::{Account, AppendedFields},
     error::Error,
     scim_resources::ResourceRecord,
+    withdrawals::Withdrawal,
 };
 
 /// Follows each value that is decoded. An appended field that the value lacks then reads as 0, `None` or empty.
@@ -41,6 +42,8 @@ pub(crate) struct LogEntry {
     /// The digest and version of the directory from which this entry infers its accounts. With version 0, the entry has
     /// merged the branch that signed it.
     pub inferences: Vec<([u8; 32], u64)>,
+    /// Each with the version of its command's entry.
+    pub withdrawals: Vec<(Withdrawal, u64)>,
 }
 
 /// Without an account, it removes the name's.
@@ -66,7 +69,7 @@ impl<'de> Deserialize<'de> for AccountRecord {
 macro_rules! for_each_field {
     ($operation:ident) => {
         $operation!(accounts 0, directory 1, audit 2, marks 3, deliveries 4, replies 5, merged_hashes 6, recoveries 7,
-            scim_resources 8, inferences 9)
+            scim_resources 8, inferences 9, withdrawals 10)
     };
 }
 

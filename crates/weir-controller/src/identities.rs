@@ -229,6 +229,9 @@ impl Transaction<'_> {
         if let Some(message) = self.find_scim_group_conflict(name, &account, &groups) {
             return Err(refuse_input(*line, message));
         }
+        if account.get_scim_id().is_some() {
+            self.record_withdrawal(crate::withdrawals::Withdrawal::Groups(name.clone()));
+        }
         account.set_groups(groups, self.entry.version);
         self.record_audit("set-groups", name.as_str(), join_names(group_names));
         self.set_memberships(name, account, *line)

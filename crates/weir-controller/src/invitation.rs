@@ -248,15 +248,18 @@ impl Transaction<'_> {
     pub fn void_tokens_of_revoked_admins(&mut self) -> Vec<Name> {
         let (contents, now) = (self.contents.clone(), self.now);
         let is_revoked = |(issuer, generation): &(Name, u64)| contents.is_revoked(issuer, *generation);
+        // A token may look expired only because this replica's clock is ahead, and no other clock may accept it.
         let is_orphaned =
-            |it: &Invitation| it.used_generation.is_none() && it.expires_at > now && it.issuers.iter().any(is_revoked);
+            |it: &Invitation| it.used_generation.is_none() && it.expires_at > 0 && it.issuers.iter().any(is_revoked);
         let mut names = Vec::new();
         for (name, account) in self.accounts.clone().iter().filter(|(_, it)| it.invitations.iter().any(is_orphaned)) {
+            if account.iter_valid_invitations(now).any(is_orphaned) {
+                self.record_audit("void-token", name.as_str(), "its issuer is revoked");
+                names.push(name.clone());
+            }
             let mut account = Account::clone(account);
-            account.invitations.iter_mut().filter(|it| is_orphaned(it)).for_each(|it| it.expires_at = now);
+            account.invitations.iter_mut().filter(|it| is_orphaned(it)).for_each(|it| it.expires_at = 0);
             self.accounts.insert(name.clone(), account.into());
-            self.record_audit("void-token", name.as_str(), "its issuer is revoked");
-            names.push(name.clone());
         }
         names
     }

@@ -55,6 +55,7 @@ mod staff;
 mod token_seeds;
 mod topology;
 mod transaction;
+mod withdrawals;
 
 pub use config::ControllerConfig;
 pub use controller::Controller;

@@ -3,6 +3,7 @@
 //! Both are compared with the last state that they share. What only one has set is kept. Where both have set a name,
 //! a revocation counts, and otherwise the later groups and the later device. Where both have applied a topology file, the
 //! later one counts, but removes no group or node that it could not know. The admin gets a list of what was dropped.
+//! [`crate::withdrawals`] covers the commands that change no value.
 
 use std::{
     cmp::Reverse,
@@ -20,6 +21,7 @@ use crate::{
     reconciliation::reconcile_accounts,
     snapshot::Snapshot,
     transaction::Transaction,
+    withdrawals::BranchPair,
 };
 
 /// One of the two states that are joined.
@@ -52,8 +54,11 @@ impl Transaction<'_> {
         let other = Side { accounts: &head.accounts, contents: head.contents(), marks: &head.marks, inferences };
         self.merge_topology(base, &own, head, recovery);
         self.contents.keep_revocations(other.contents);
-        self.merge_accounts(base, [&own, &other], recovery);
+        let pairs =
+            [(self.base, head), (head, self.base)].map(|(own, opposite)| BranchPair { shared: base, own, opposite });
+        self.merge_accounts(base, [&own, &other], &pairs, recovery);
         self.entry.scim_resources.extend(self.base.scim.merge_changes(&base.scim, &head.scim));
+        pairs.iter().for_each(|pair| self.merge_withdrawals(pair));
         self.contents.restamp_differences(other.contents);
 
         self.marks.topology_version = marks.topology_version.max(head.marks.topology_version);
@@ -126,7 +131,8 @@ impl Transaction<'_> {
         for (name, account) in self.accounts.clone() {
             let is_void = |it: &Invitation| it.used_generation.is_none() && it.serial_number <= version;
             let count = account.iter_valid_invitations(self.now).filter(|it| is_void(it)).count();
-            if count > 0 {
+            // A token may look expired only because this replica's clock is ahead.
+            if account.iter_valid_invitations(0).any(is_void) {
                 let mut account = Arc::unwrap_or_clone(account);
                 account.invitations.iter_mut().filter(|it| is_void(it)).for_each(|it| it.expires_at = 0);
                 self.accounts.insert(name, Arc::new(account));
@@ -184,7 +190,13 @@ impl Transaction<'_> {
         }
     }
 
-    fn merge_accounts(&mut self, base: &Snapshot, sides: [&Side<'_>; 2], recovery: &mut Recovery) {
+    fn merge_accounts(
+        &mut self,
+        base: &Snapshot,
+        sides: [&Side<'_>; 2],
+        pairs: &[BranchPair<'_>; 2],
+        recovery: &mut Recovery,
+    ) {
         // The members of a group that either side has removed do not join its successor.
         let is_new = |name: &Name, id: GroupId| base.contents().groups.get(name.as_str()) != Some(&id);
         let id_maps = sides.map(|side| map_group_ids(side.contents, &self.contents, |(name, id)| is_new(name, id)));
@@ -213,7 +225,7 @@ impl Transaction<'_> {
                 }
             };
             let revocation_version = find_revocation_version(0).max(find_revocation_version(1));
-            let [own, other] = [0, 1].map(|index| {
+            let translated = [0, 1].map(|index| {
                 let mut account = originals[index].map(|it| translate_account(it, &id_maps[index]));
                 // A staff list also sets the technicians that it leaves as they are, and those that it does not know.
                 let staff_version = sides[index].marks.staff_version;
@@ -228,19 +240,27 @@ impl Transaction<'_> {
                 }
                 account
             });
+            let [own, other] = [0, 1].map(|index| {
+                let mut account = translated[index].clone()?;
+                self.apply_withdrawals(&pairs[1 - index], &name, &mut account, translated[1 - index].as_ref());
+                Some(account)
+            });
+            let mut has_lost_change = [&own, &other] != translated.each_ref();
             let shared = shared.map(|it| translate_account(it, &shared_ids));
             let account = match (own, other) {
                 (own, other) if other == shared => own,
                 (own, other) if own == shared => other,
                 (Some(own), Some(other)) => {
                     let account = join_accounts(shared.as_ref(), [&own, &other]);
-                    if [own, other].iter().any(|side| has_dropped_change(shared.as_ref(), side, &account)) {
-                        recovery.not_restored.push(format!("a change to {name}, which the other branch has set too"));
-                    }
+                    has_lost_change |=
+                        [own, other].iter().any(|side| has_dropped_change(shared.as_ref(), side, &account));
                     Some(account)
                 }
                 (own, other) => own.or(other),
             };
+            if has_lost_change {
+                recovery.not_restored.push(format!("a change to {name}, which the other branch has set too"));
+            }
             let account = account.map(|mut account| {
                 if let Some(version) = revocation_version.filter(|_| !account.is_revoked) {
                     account.revoke(version);
@@ -360,6 +380,13 @@ fn join_accounts(shared: Option<&Account>, sides: [&Account; 2]) -> Account {
         (it.device.clone(), Reverse(it.serial_number), it.used_generation.unwrap_or(u64::MAX), it.expires_at)
     });
     account.invitations.dedup_by_key(|invitation| invitation.device.clone());
+    let tokens = account.invitations.clone();
+    let is_voided_by = |token: &Invitation, later: &Invitation| {
+        let has_token =
+            |side: &Account, token: &Invitation| side.invitations.iter().any(|it| it.secret_hash == token.secret_hash);
+        later.is_successor_of(token) && !sides.iter().any(|side| has_token(side, token) && has_token(side, later))
+    };
+    account.invitations.retain(|token| !tokens.iter().any(|later| is_voided_by(token, later)));
     // SCIM changes one membership at a time, so a later change says nothing about the others.
     if account.get_scim_id().is_some() {
         account.groups = join_sets(&shared.groups, sides.map(|side| &side.groups[..]));

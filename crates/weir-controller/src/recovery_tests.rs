@@ -390,3 +390,34 @@ async fn replica_with_a_slow_clock_signs_no_directory_that_expires_sooner() {
         assert_eq!(snapshot.directory.head().expires_at, expires_at);
     }
 }
+
+#[tokio::test]
+async fn token_that_a_replica_with_a_fast_clock_has_voided_is_void_by_every_clock() {
+    for offset in [30, 30 * 86_400] {
+        let model = Model::start(1).await;
+        let (name, issuer): (weir_directory::Name, weir_directory::Name) =
+            ("ada".parse().unwrap(), "desk".parse().unwrap());
+        let void_token = |transaction: &mut Transaction<'_>| {
+            let mut account = crate::account::Account::new(crate::account::Kind::Technician);
+            account.invitations.push(crate::account::Invitation {
+                device: None,
+                serial_number: 1,
+                groups: None,
+                secret_hash: [0; 32],
+                expires_at: transaction.now + 86_400,
+                command_id: 0,
+                seed_id: 0,
+                is_replacement: false,
+                used_generation: None,
+                issuers: vec![(issuer.clone(), 1)],
+            });
+            transaction.set_account(&name, account);
+            transaction.now += offset;
+            transaction.revoke(&issuer, true)?;
+            Ok(transaction.void_tokens_of_revoked_admins())
+        };
+        let (_, snapshot) = model.controller.write(LOCAL_ACTOR, WriteMode::Command, void_token).await.unwrap();
+        let now = weir_enrollment::get_unix_seconds();
+        assert_eq!(snapshot.get_account(&name).unwrap().iter_valid_invitations(now).count(), 0, "{offset}");
+    }
+}

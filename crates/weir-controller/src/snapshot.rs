@@ -15,6 +15,7 @@ use crate::{
     inference::Inference,
     key_file::KeyFile,
     scim_resources::Resources,
+    withdrawals::Withdrawals,
 };
 
 /// Longer than a node's report counts as recent.
@@ -42,6 +43,7 @@ pub(crate) struct Snapshot {
     /// The account that each user of the identity provider signs in to.
     pub subjects: OrdMap<Arc<Subject>, Name>,
     pub scim: Resources,
+    pub withdrawals: Withdrawals,
     /// Oldest first. The access record must cover them.
     pub connector_periods: OrdMap<Name, Vec<EnrollmentPeriod>>,
     /// By technician, oldest first. The access record still names them.
@@ -86,6 +88,7 @@ impl Snapshot {
             grant_expiries: OrdSet::new(),
             subjects: OrdMap::new(),
             scim: Resources::default(),
+            withdrawals: Withdrawals::new(),
             connector_periods: OrdMap::new(),
             former_devices: OrdMap::new(),
             inferences: Vec::new(),
@@ -225,6 +228,7 @@ impl Snapshot {
             }
         }
         entry.scim_resources.iter().for_each(|record| self.scim.apply_record(record, entry.version));
+        self.withdrawals.extend(entry.withdrawals.iter().cloned());
         for (command_id, delivery) in &entry.deliveries {
             match delivery {
                 Some(delivery) => self.deliveries.insert(*command_id, delivery.clone()),

@@ -263,6 +263,7 @@ impl Transaction<'_> {
                 self.set_grant(name, group, duration.map(|duration| self.now + duration.as_secs()))?;
             }
             (AdminRequest::Revoke { names, allow_unknown }, _) => {
+                names.iter().try_for_each(|name| self.check_revoked_name(name, names))?;
                 names.iter().try_for_each(|name| self.revoke(name, *allow_unknown))?;
                 let may_be_admin = |name| self.get_account(name).is_none_or(|account| account.kind == Kind::Admin);
                 let voided_tokens =

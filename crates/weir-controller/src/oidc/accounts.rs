@@ -13,6 +13,7 @@ use crate::{
     invitation::MAX_DEVICE_COUNT,
     scim_resources::{IndexKey, ResourceKind},
     transaction::Transaction,
+    withdrawals::Withdrawal,
 };
 
 /// What the provider has just said of a user.
@@ -130,6 +131,7 @@ impl Transaction<'_> {
             name.as_str(),
             subject.as_ref().map(Subject::to_string).unwrap_or_default(),
         );
+        self.record_withdrawal(Withdrawal::Subject(name.clone()));
         self.replace_subject(name, account, subject);
         Ok(())
     }

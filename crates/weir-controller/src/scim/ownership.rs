@@ -4,9 +4,11 @@
 //! other account gets that subject or the user's `userName`, because a deactivation would not revoke it.
 
 use weir_directory::{GroupId, Name};
+use weir_enrollment::api::Refusal;
 
 use crate::{
     account::{Account, Kind, Subject},
+    error::refuse_input,
     identities::{GroupNames, join_names},
     scim_resources::{IndexKey, ResourceKind},
     transaction::Transaction,
@@ -45,6 +47,14 @@ impl Transaction<'_> {
     pub fn find_user_name_conflict(&self, name: &Name) -> Option<String> {
         let other = self.resolve_managed_name(name).filter(|other| *other != name)?;
         Some(format!("{name:?} is the userName of the SCIM user whose technician is {other:?}; use that name"))
+    }
+
+    /// Refuses a revocation of `names` that would leave the access of the SCIM user whose `userName` is `name`.
+    pub fn check_revoked_name(&self, name: &Name, names: &[Name]) -> Result<(), Refusal> {
+        let keeps_access = |other: &Name| !self.is_revoked(other) && !names.contains(other);
+        let conflict =
+            self.find_user_name_conflict(name).filter(|_| self.resolve_managed_name(name).is_some_and(keeps_access));
+        conflict.map_or(Ok(()), |message| Err(refuse_input(None, message)))
     }
 
     fn find_external_id(&self, account: &Account) -> Option<String> {

@@ -228,6 +228,8 @@ impl<'a> Edit<'a> {
                 None if operation == Operation::Remove && parse_id(text).is_none() => {
                     return Err(refuse_value(format!("{text:.64?} is not a user's id")));
                 }
+                // Another branch of the log may have the user.
+                None if operation == Operation::Remove => self.members.extend(parse_id(text).map(|id| (id, false))),
                 // A deleted user must not keep a list from removing others.
                 None => {}
             }

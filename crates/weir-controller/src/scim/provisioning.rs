@@ -15,6 +15,7 @@ use crate::{
     scim_resources::{IndexKey, Resource, ResourceKind},
     staff::compute_default_limit,
     transaction::Transaction,
+    withdrawals::Withdrawal,
 };
 
 /// The period to which the limit on removals applies, as that of a nightly `sync` does.
@@ -45,6 +46,9 @@ impl Transaction<'_> {
             ResourceKind::User => self.save_user(id, previous, edit.as_ref().map(|edit| &edit.attributes))?,
             ResourceKind::Group => (self.save_group(id, previous, edit.as_ref())?, false),
         };
+        if previous.is_some() {
+            self.record_withdrawals(kind, id, edit.as_ref());
+        }
         let version = previous.map_or(0, |it| it.version);
         let is_removal = edit.as_ref().is_some_and(Edit::has_removal);
         let resource = edit.map(|edit| Resource { attributes: edit.attributes.to_string(), name, is_active, version });
@@ -63,6 +67,22 @@ impl Transaction<'_> {
             self.record_write(kind, id);
         }
         Ok(())
+    }
+
+    /// For a request to the existing resource `id`.
+    fn record_withdrawals(&mut self, kind: ResourceKind, id: u64, edit: Option<&Edit<'_>>) {
+        match edit {
+            Some(edit) if !edit.has_removal() => {}
+            Some(edit) if kind == ResourceKind::Group && edit.has_all_members => {
+                self.record_withdrawal(Withdrawal::MemberList { group_id: id })
+            }
+            Some(edit) if kind == ResourceKind::Group => {
+                for (&user_id, _) in edit.members.iter().filter(|(_, is_member)| !**is_member) {
+                    self.record_withdrawal(Withdrawal::Member { group_id: id, user_id });
+                }
+            }
+            _ => self.record_withdrawal(Withdrawal::Resource(kind, id)),
+        }
     }
 
     /// Raises the write version of an existing resource, and leaves it unchanged.
@@ -316,6 +336,14 @@ impl Transaction<'_> {
             let is_member =
                 edit.is_some_and(|edit| edit.members.get(&user_id) != Some(&false)) && !former_ids.contains(&user_id);
             self.set_membership(user_id, (id, is_member), [old_group, group.filter(|_| is_member)], &group_names)?;
+        }
+        // So does that of a request which gives the group its name. Providers send an empty one before the members.
+        let list = edit.filter(|edit| edit.has_all_members && edit.members.values().any(|is_member| *is_member));
+        if let (Some(edit), Some(group)) = (list, group.filter(|group| old_group != Some(*group))) {
+            let holders = base.accounts.values().filter(|account| account.groups.contains(&group));
+            for user_id in holders.filter_map(|it| it.get_scim_id()).filter(|id| edit.members.get(id) != Some(&true)) {
+                self.set_membership(user_id, (id, false), [Some(group), None], &group_names)?;
+            }
         }
         Ok(name)
     }

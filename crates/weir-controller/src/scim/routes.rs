@@ -27,6 +27,7 @@ use crate::{
     scim_resources::{ResourceKind, Resources},
     snapshot::Snapshot,
     transaction::{Transaction, WriteMode},
+    withdrawals::Withdrawal,
 };
 
 const BASE_PATH: &str = "/scim/v2";
@@ -156,8 +157,13 @@ impl Controller {
         let apply_change = |transaction: &mut Transaction<'_>| {
             let result =
                 authorize_token(token, transaction.base).and_then(|()| transaction.apply_change(kind, change, start));
-            if result.is_err() {
-                transaction.discard_changes();
+            match (&result, change.find_absent_resource(transaction.base, kind)) {
+                // The provider takes the request as done, although a branch that is not merged yet may have the resource.
+                (Err(failure), Some(withdrawal)) if failure.status == StatusCode::NOT_FOUND => {
+                    transaction.record_withdrawal(withdrawal)
+                }
+                (Err(_), _) => transaction.discard_changes(),
+                (Ok(_), _) => {}
             }
             // Each change of a resource has an audit entry.
             let has_effect = !transaction.entry.audit.is_empty() || transaction.accounts != transaction.base.accounts;
@@ -197,6 +203,23 @@ impl Controller {
 }
 
 impl Change<'_> {
+    /// Returns the withdrawal of a request that takes access from a resource which `snapshot` lacks, unless it is recorded.
+    fn find_absent_resource(&self, snapshot: &Snapshot, kind: ResourceKind) -> Option<Withdrawal> {
+        let (Self::Replace(id, _) | Self::Patch(id, _) | Self::Delete(id)) = *self else { return None };
+        let (resources, withdrawal) = (&snapshot.scim, Withdrawal::Resource(kind, id));
+        if resources.get_resource(kind, id).is_some() || snapshot.withdrawals.contains_key(&withdrawal) {
+            return None;
+        }
+        let edit = match *self {
+            Self::Replace(_, body) => Edit::from_resource(resources, kind, id, body),
+            Self::Patch(_, body) => {
+                Edit::from_patch(resources, kind, id, json!({ kind.get_unique_attribute(): "absent" }), body)
+            }
+            _ => return Some(withdrawal),
+        };
+        edit.is_ok_and(|edit| edit.has_removal()).then_some(withdrawal)
+    }
+
     /// Also returns the resource's id, which is `new_id` for a new one. A deletion has no edit.
     fn create_edit<'a>(
         &self,

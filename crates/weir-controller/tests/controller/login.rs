@@ -302,3 +302,22 @@ async fn slow_answer_of_the_provider_does_not_undo_a_later_command() {
     let _ = tokio::join!(ada.renew_identity(), remove_group);
     assert_eq!(network.query_admin("list technicians").await[0]["groups"], json!([]));
 }
+
+#[tokio::test]
+async fn unlinking_and_reenrollment_outlast_an_earlier_link_and_token_in_another_branch() {
+    let (mut network, provider) = start_network(None).await;
+    let mut relay = network.add_node("relay-0").await;
+    network.add_node("ada --group ops").await;
+    network.run_admin("backup @backup").await.unwrap();
+    network.run_admin("link ada 1").await.unwrap();
+    let (signed_in, token) =
+        (provider.sign_in(&network, "1", "first").await.unwrap(), network.invite("ada --device tablet").await);
+    crate::merge::restore_and_fork(&mut network, &mut relay, Some("backup")).await;
+    network.run_admin("link ada --none").await.unwrap();
+    let replacement = network.invite("ada --re-enroll").await;
+    relay.synchronize_directory().await;
+    assert!(relay.admit_node(&signed_in).is_err());
+    provider.sign_in(&network, "1", "second").await.unwrap_err();
+    network.enroll(&token, "tablet").await.unwrap_err();
+    network.enroll(&replacement, "laptop").await.unwrap();
+}

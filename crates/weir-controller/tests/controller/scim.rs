@@ -552,3 +552,89 @@ async fn unconfirmed_removal_gets_no_final_answer() {
         assert_eq!(scim.send_request(line, body).await.0, final_status);
     }
 }
+
+#[tokio::test]
+async fn revocation_of_a_user_name_is_refused_unless_it_ends_the_users_access() {
+    let scim = Scim::start(None).await;
+    let (network, renamed) = (&scim.api.network, scim.create_user("ada").await);
+    scim.patch_resource(&renamed, json!({ "op": "replace", "path": "userName", "value": "byron" })).await;
+    scim.require_success(&format!("DELETE {}", scim.create_user("bo").await), Value::Null).await;
+    scim.create_resource("Users", json!({ "userName": "bo", "externalId": "successor" })).await;
+    for (user_name, name) in [("byron", "ada"), ("bo", "bo-2")] {
+        let error = network.run_admin(&format!("revoke {user_name} --force")).await.unwrap_err();
+        assert!(error.contains(&format!("whose technician is \"{name}\"")), "{error}");
+        network.run_admin(&format!("revoke {user_name} {name} --force")).await.unwrap();
+        assert_eq!(network.get_state(name).await, "revoked");
+        network.run_admin(&format!("revoke {user_name} --force")).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn whole_list_of_a_new_or_renamed_group_removes_an_earlier_membership() {
+    for is_renamed in [false, true] {
+        let scim = Scim::start(None).await;
+        scim.api.network.invite("ada --group ops").await;
+        let (_, bo) = (scim.create_user("ada").await, [scim.create_user("bo").await]);
+        scim.create_group("field", &[]).await;
+        let group = scim.create_group(if is_renamed { "operations" } else { "ops" }, &bo).await;
+        if is_renamed {
+            assert_eq!(scim.get_groups("ada").await, json!(["ops"]));
+            let body = json!({ "displayName": "ops", "members": format_members(&bo) });
+            scim.require_success(&format!("PUT {group}"), body).await;
+        }
+        assert_eq!([scim.get_groups("ada").await, scim.get_groups("bo").await], [json!([]), json!(["ops"])]);
+    }
+}
+
+/// The lost branch has granted access, and the later request finds nothing to take away.
+#[tokio::test]
+async fn withdrawal_without_an_effect_outlasts_an_earlier_grant_in_another_branch() {
+    let provider = Provider::start().await;
+    provider.set_claims("id-ada", json!({}));
+    let cases =
+        ["member", "list", "group", "new_group", "new_user", "new_inactive_user", "inactive_user", "set_groups"];
+    for (case, is_withdrawn) in cases.into_iter().flat_map(|case| [(case, true), (case, false)]) {
+        let mut scim = Scim::start(Some(&provider)).await;
+        let mut relay = scim.api.network.add_node("relay-0").await;
+        let (mut user, mut group) = (None, None);
+        for has_backup in [false, true] {
+            if has_backup == matches!(case, "new_user" | "new_inactive_user") {
+                user = Some(scim.create_user("ada").await);
+            }
+            if has_backup == (case == "new_group") && case != "set_groups" {
+                group = Some(scim.create_group("ops", &[]).await);
+            }
+            if case == "inactive_user" {
+                scim.patch_resource(user.as_ref().unwrap(), create_activation(has_backup)).await;
+            }
+            if !has_backup {
+                scim.api.network.run_admin("backup @backup").await.unwrap();
+            }
+        }
+        let (user, group) = (user.unwrap(), group.unwrap_or_default());
+        let members = format_members(std::slice::from_ref(&user));
+        match case {
+            "set_groups" => _ = scim.api.network.run_admin("set-groups ada ops").await.unwrap(),
+            _ => _ = scim.patch_resource(&group, json!({ "op": "add", "path": "members", "value": members })).await,
+        }
+        let ada = provider.sign_in(&scim.api.network, "id-ada", "ada").await.unwrap();
+        restore_and_fork(&mut scim.api.network, &mut relay, Some("backup")).await;
+        scim.create_user("bo").await;
+        let removal = json!({ "op": "remove", "path": "members", "value": members });
+        match case {
+            _ if !is_withdrawn => {}
+            "member" | "new_group" => _ = scim.patch_resource(&group, removal).await,
+            "list" => _ = scim.patch_resource(&group, json!({ "op": "replace", "path": "members", "value": [] })).await,
+            "group" => _ = scim.send_request(&format!("DELETE {group}"), Value::Null).await,
+            "new_user" => _ = scim.send_request(&format!("DELETE {user}"), Value::Null).await,
+            "set_groups" => _ = scim.api.network.run_admin("set-groups ada --none").await.unwrap(),
+            _ => _ = scim.patch_resource(&user, create_activation(false)).await,
+        }
+        relay.synchronize_directory().await;
+        let has_access = |laptop: &Node| relay.admit_node(laptop).is_ok() && relay.is_authorized(laptop, "ssh");
+        let login = provider.sign_in(&scim.api.network, "id-ada", "tablet").await;
+        assert_eq!([has_access(&ada), login.as_ref().is_ok_and(has_access)], [!is_withdrawn; 2], "{case}");
+        let report = scim.api.network.run_admin("recover").await.unwrap();
+        assert_eq!(report.contains("a change to ada"), is_withdrawn, "{case}: {report}");
+    }
+}
