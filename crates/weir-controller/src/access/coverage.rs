@@ -158,7 +158,11 @@ impl History {
 }
 
 /// What the record knows about each connector's deliveries. The empty name has the gap of the row limit.
-pub(super) struct Histories(BTreeMap<String, History>);
+pub(super) struct Histories(
+    BTreeMap<String, History>,
+    /// The time up to which expired rows have been deleted.
+    UnixMilliseconds,
+);
 
 impl Histories {
     pub async fn load(
@@ -166,7 +170,7 @@ impl Histories {
         snapshot: &Snapshot,
         now: UnixMilliseconds,
     ) -> Result<Self, Error> {
-        let mut histories = BTreeMap::<String, History>::new();
+        let (mut histories, mut deleted_until) = (BTreeMap::<String, History>::new(), 0);
         let statement = "SELECT *, COALESCE(started_at, ABS(process / 1000)) AS start_time FROM access_sources \
              LEFT JOIN access_coverage USING (connector, process) ORDER BY start_time, process";
         for row in sqlx::query(statement).fetch_all(&mut *connection).await? {
@@ -188,6 +192,10 @@ impl Histories {
         }
         for row in sqlx::query("SELECT * FROM access_gaps").fetch_all(connection).await? {
             let connector: String = row.try_get("connector")?;
+            if connector.is_empty() && get_process(&row)? == 1 {
+                deleted_until = get_unsigned(&row, "ended_at")?;
+                continue;
+            }
             let gap = Gap {
                 start: get_unsigned(&row, "started_at")?,
                 end: get_unsigned(&row, "ended_at")?,
@@ -208,7 +216,23 @@ impl Histories {
             history.add_uncovered_periods(now);
             history.gaps.sort_by_key(|gap| gap.end);
         }
-        Ok(Self(histories))
+        Ok(Self(histories, deleted_until))
+    }
+
+    /// Returns the period whose streams have expired, now or under an earlier `access_retention`.
+    pub fn find_expired_period(&self, retention_start: UnixMilliseconds) -> Option<AccessRow> {
+        let get_start = |history: &History| {
+            let enrolled_at = history.periods.first().map(|it| it.enrolled_at);
+            enrolled_at.into_iter().chain(history.sources.first().map(|it| it.started_at)).min()
+        };
+        let (start, end) = (self.0.values().filter_map(get_start).min()?, self.1.max(retention_start));
+        (start < end).then(|| AccessRow {
+            started_at_ms: start,
+            ended_at_ms: Some(end),
+            outcome: "gap".into(),
+            reason: Some("expired".into()),
+            ..AccessRow::default()
+        })
     }
 
     pub fn list_gaps(&self) -> impl Iterator<Item = AccessRow> {

@@ -60,15 +60,11 @@ pub struct AccessRow {
 
 impl Controller {
     /// Returns the rows in the order of their starts, and whether the limit has left out older ones.
-    pub(crate) async fn list_accesses(&self, mut filter: AccessFilter) -> Result<(Vec<AccessRow>, bool), Error> {
+    pub(crate) async fn list_accesses(&self, filter: AccessFilter) -> Result<(Vec<AccessRow>, bool), Error> {
         if !(1..=MAX_ROW_COUNT).contains(&filter.limit) {
             let message = format!("the limit is {}; expected 1 to {MAX_ROW_COUNT}", filter.limit);
             return Err(refuse_input(None, message).into());
         }
-        // Few streams precede the retention period, so one scan from the start finds them.
-        let (retention_start, since) = (self.get_retention_start(), filter.since);
-        filter.since = since.max(retention_start);
-        let scan_start = if since > retention_start { since } else { 0 };
         let _query_slot = self.access.query_slots.acquire().await;
         let (mut connection, snapshot) = (self.access.acquire_connection(&self.database).await?, self.get_snapshot());
         if let Some(message) =
@@ -76,8 +72,9 @@ impl Controller {
         {
             return Err(refuse_input(None, message).into());
         }
-        let (rows, is_truncated) =
-            self.access.track_failure(load_rows(&mut connection, &snapshot, filter, scan_start).await)?;
+        let (rows, is_truncated) = self
+            .access
+            .track_failure(load_rows(&mut connection, &snapshot, filter, self.get_retention_start()).await)?;
         let rows = tokio::task::spawn_blocking(move || insert_device_names(rows, &snapshot));
         Ok((rows.await.expect("a lookup does not panic"), is_truncated))
     }
@@ -128,13 +125,17 @@ async fn find_unknown_name(
     Ok(None)
 }
 
-/// `scan_start` divides the streams by their starts: the later ones are read in order, and the earlier ones by their ends.
 async fn load_rows(
     connection: &mut AnyConnection,
     snapshot: &Snapshot,
-    filter: AccessFilter,
-    scan_start: UnixMilliseconds,
+    mut filter: AccessFilter,
+    retention_start: UnixMilliseconds,
 ) -> Result<(Vec<AccessRow>, bool), Error> {
+    // The streams that start from `scan_start` on are read in order, and the earlier ones by their ends. Few precede the
+    // retention period, so one scan from the start finds them.
+    let requested_since = filter.since;
+    let scan_start = if requested_since > retention_start { requested_since } else { 0 };
+    filter.since = requested_since.max(retention_start);
     let histories = Arc::new(Histories::load(connection, snapshot, get_unix_milliseconds()).await?);
     let (limit, until) = (filter.limit as usize, filter.until.unwrap_or(u64::MAX));
     let selection = Selection { filter: &filter, histories: &histories };
@@ -157,6 +158,11 @@ async fn load_rows(
     rows.extend(
         histories.list_gaps().filter(|gap| gap.ended_at_ms.is_none_or(|end| end >= since) && gap.started_at_ms < until),
     );
+    // A period without a start begins with the retention period, unless it ends before that.
+    let since = if requested_since == 0 && until > retention_start { retention_start } else { requested_since };
+    let since = Some(since.max(filter.min_start).max(oldest_start));
+    let is_in_period = |gap: &AccessRow| gap.ended_at_ms > since && gap.started_at_ms < until;
+    rows.extend(histories.find_expired_period(retention_start).filter(is_in_period));
     rows.sort_by_key(|row| row.started_at_ms);
     Ok((rows, is_truncated))
 }

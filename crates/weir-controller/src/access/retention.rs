@@ -16,7 +16,7 @@ use crate::{controller::Controller, database::get_unsigned, error::Error};
 /// Between two sweeps, unless a tenth of `access_retention` is shorter.
 const MAX_SWEEP_INTERVAL: Duration = Duration::from_secs(600);
 const DELETE_EXPIRED: [&str; 5] = [
-    "DELETE FROM access_gaps WHERE ended_at < $1",
+    "DELETE FROM access_gaps WHERE ended_at < $1 AND (connector <> '' OR process = 0)",
     // The processes after that of an open stream tell when it has ended.
     "DELETE FROM access_sources WHERE complete_until < $1 \
      AND connector NOT IN (SELECT connector FROM access_records WHERE started_at < $1 AND outcome = 'open')",
@@ -26,6 +26,12 @@ const DELETE_EXPIRED: [&str; 5] = [
      AND (connector, process) NOT IN (SELECT connector, process FROM access_sources)",
     "DELETE FROM client_reports WHERE recorded_at < $1",
 ];
+/// Keeps the time up to which rows have expired, which outlasts a change of `access_retention`. A connector's time limits
+/// it, so that a clock that is ahead marks no later period.
+const RECORD_EXPIRY: &str = "INSERT INTO access_gaps \
+    SELECT '', 1, 0, 0, 0, CASE WHEN complete_until < $1 THEN complete_until ELSE $1 END FROM access_sources \
+    WHERE complete_until > 0 ORDER BY complete_until DESC LIMIT 1 ON CONFLICT (connector, process, first_sequence) \
+    DO UPDATE SET ended_at = excluded.ended_at WHERE access_gaps.ended_at < excluded.ended_at";
 
 impl Controller {
     pub(super) fn get_retention_start(&self) -> UnixMilliseconds {
@@ -62,6 +68,7 @@ impl Controller {
             );
             self.execute_write(&statement, excess_before).await?;
         }
+        self.execute_write(RECORD_EXPIRY, expired_before).await?;
         // Each statement holds the write lock, so it deletes only about 10,000 rows.
         let statement = format!(
             "DELETE FROM access_records WHERE {is_old} AND started_at <= COALESCE(\

@@ -46,7 +46,8 @@ CREATE TABLE IF NOT EXISTS access_coverage (
     PRIMARY KEY (connector, process)
 );
 
--- Entries that a process has numbered and not delivered. The row with an empty `connector` is what the row limit deleted.
+-- Entries that a process has numbered and not delivered. With an empty `connector`, process 0 is what the row limit
+-- has deleted, and process 1 what has expired.
 CREATE TABLE IF NOT EXISTS access_gaps (
     connector TEXT NOT NULL,
     process BIGINT NOT NULL,

@@ -22,7 +22,7 @@ use super::{
     api_token::ApiToken,
     arguments::{AdminArgs, AdminCommand, ApprovalArgs, InviteArgs, RosterArgs, SyncArgs},
     credential::AdminCredential,
-    offline::check_offline_name,
+    offline::{activate_credential, check_offline_name},
     output::{
         abbreviate_names, format_change_count, format_changes, format_json, format_losses, format_recovery,
         format_rows, format_staff_totals, format_status, format_tokens, format_untrusted_changes,
@@ -469,8 +469,10 @@ impl AdminRun<'_> {
 
     async fn add_admin(&self, name: Name, role: AdminRole, path: &Path, is_offline: bool) -> Result<String, Error> {
         check_creatable(path)?;
+        let mut needs_activation = false;
         let credential = if is_offline {
-            check_offline_name(&self.context.controller, &self.context.state_directory, &name).await?;
+            needs_activation =
+                !check_offline_name(&self.context.controller, &self.context.state_directory, &name).await?;
             self.issue_credential(name, role)?
         } else {
             let key = SigningKey::generate(&mut rand::rng());
@@ -484,6 +486,11 @@ impl AdminRun<'_> {
             }
         };
         create_file(path, |temporary| credential.save(temporary))?;
+        // The file comes first, because the earlier credential may be the only other one.
+        if needs_activation {
+            let result = activate_credential(&self.select_controllers(credential), &self.context.dialer).await;
+            result.inspect_err(|_| _ = std::fs::remove_file(path))?;
+        }
         Ok(self.confirm_file("Admin credential", path))
     }
 

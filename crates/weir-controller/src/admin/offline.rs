@@ -4,8 +4,14 @@ use std::{fs, time::Duration};
 
 use tokio::time::timeout;
 use weir_directory::{LogFile, Name, StateDirectory};
+use weir_enrollment::api::Refusal;
+use weir_transport::Dialer;
 
-use super::authentication::check_admin_name;
+use super::{
+    AdminCredential,
+    api::{ADMIN_PATH, AdminRequest},
+    authentication::check_admin_name,
+};
 use crate::{
     config::{ControllerConfig, DatabaseLocation},
     controller::load_stored_snapshot,
@@ -15,15 +21,16 @@ use crate::{
     snapshot::{Replay, Snapshot},
 };
 
+const FIRST_USE_TIMEOUT: Duration = Duration::from_secs(5);
 const DATABASE_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Refuses a name whose credential the controller would refuse. Without the database, it uses the replica's copy of the
-/// log.
+/// log. Returns whether the name is known to be free.
 pub(super) async fn check_offline_name(
     config: &ControllerConfig,
     state_directory: &StateDirectory,
     name: &Name,
-) -> Result<(), Error> {
+) -> Result<bool, Error> {
     let key_file = KeyFile::load(state_directory)?;
     let copy = load_copied_snapshot(state_directory, &key_file);
     let load_database = async {
@@ -36,11 +43,30 @@ pub(super) async fn check_offline_name(
     let stored = timeout(DATABASE_TIMEOUT, load_database).await;
     match stored.unwrap_or(Err(sqlx::Error::Io(std::io::ErrorKind::TimedOut.into()).into())) {
         // A restored database is behind the copy until the controller starts.
-        Ok(stored) => check_admin_name(&std::cmp::max_by_key(copy, stored, Snapshot::version), name)?,
+        Ok(stored) => {
+            let snapshot = std::cmp::max_by_key(copy, stored, Snapshot::version);
+            check_admin_name(&snapshot, name)?;
+            Ok(snapshot.version() > 0 && snapshot.get_account(name).is_none_or(|it| it.devices.is_empty()))
+        }
         Err(error) => {
             check_admin_name(&copy, name)?;
-            eprintln!("The credential is refused if {name:?} is a technician or a node, which is not known: {error}");
+            eprintln!("The database cannot tell whether {name:?} is in use: {error}");
+            Ok(false)
         }
+    }
+}
+
+/// Presents `credential` to a controller, which checks its name and revokes the name's earlier credential.
+pub(super) async fn activate_credential(credential: &AdminCredential, dialer: &Dialer) -> Result<(), Error> {
+    let request = credential.post_request(dialer, ADMIN_PATH, &AdminRequest::ListNodes);
+    match timeout(FIRST_USE_TIMEOUT, request).await {
+        Ok(Ok(_)) => {}
+        Ok(Err(error @ weir_enrollment::Error::Refused(Refusal::InvalidRequest(_)))) => return Err(error.into()),
+        _ => eprintln!(
+            "No controller has accepted the credential yet. Its first use revokes any earlier one of {:?}, and is refused \
+             if that is the name of a technician or a node.",
+            credential.certificate.body.name
+        ),
     }
     Ok(())
 }

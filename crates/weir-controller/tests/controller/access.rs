@@ -441,3 +441,29 @@ async fn gap_lasts_until_a_crash_unless_the_openings_were_repeated() {
         assert_eq!(list_outcomes(&network, "--since 50m --until 40m").await, expected, "{repeated_after:?}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn expired_period_is_a_gap_also_after_the_retention_is_raised() {
+    let database = PostgreSql::start(reserve_address());
+    for url in [None, Some(database.get_url())] {
+        let edit_config = |config: &mut weir_controller::ControllerConfig| {
+            (config.database, config.access_retention) = (url, Duration::from_secs(1))
+        };
+        let mut network = Network::start_with(1, edit_config).await;
+        let process = Process { started_at_ms: get_unix_seconds() * 1000, ..Process::start(&network).await };
+        let batch = process.create_batch(0, vec![process.create_stream(1, "ada", "ssh", true)]);
+        process.send_batch(&batch).await.unwrap();
+        let is_deleted = async || network.run_admin("access --user ada").await.is_err();
+        wait_until("the row is deleted", is_deleted).await;
+        let period = format!("--since 1h --until {}", format_time(process.started_at_ms + 2000));
+        assert_eq!(list_outcomes(&network, &period).await, ["gap expired"]);
+        assert!(!list_outcomes(&network, "").await.contains(&"gap expired".into()));
+
+        network.stop_replica(0).await;
+        network.config.access_retention = Duration::from_secs(86_400);
+        network.start_without_relays().await;
+        for options in [period.as_str(), ""] {
+            assert!(list_outcomes(&network, options).await.contains(&"gap expired".into()), "{options}");
+        }
+    }
+}

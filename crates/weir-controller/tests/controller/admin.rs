@@ -343,3 +343,39 @@ async fn node_is_outdated_although_the_newest_directory_is_recent() {
     connector.send_report().await;
     assert!(network.run_admin("status").await.unwrap().contains("connectors outdated: york-0"));
 }
+
+#[tokio::test]
+async fn offline_admin_revokes_the_earlier_credential_at_once_or_with_its_first_status() {
+    for is_running in [true, false] {
+        let mut network = Network::start().await;
+        let [earlier, later] = ["earlier", "later"].map(|name| {
+            let mut context = network.create_admin_context();
+            context.admin.credential = Some(network.get_path(name));
+            context
+        });
+        network.run_admin("add-admin eve --output @earlier").await.unwrap();
+        if !is_running {
+            network.stop_replica(0).await;
+        }
+        network.run_admin("add-admin eve --offline --output @later").await.unwrap();
+        if !is_running {
+            network.start_without_relays().await;
+            network.run_admin_as(&later, "status").await.unwrap();
+        }
+        assert!(network.run_admin_as(&earlier, "list").await.unwrap_err().contains("revoked"), "{is_running}");
+        network.run_admin_as(&later, "list").await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn offline_admin_with_only_the_key_asks_a_controller_about_the_name() {
+    let network = Network::start().await;
+    network.invite("bo").await;
+    let key_file = fs::read(network.get_path("replica-0/network-key")).unwrap();
+    weir_directory::write_private_file(&network.get_path("safe/network-key"), &key_file).unwrap();
+    let mut context = network.create_admin_context();
+    context.state_directory = network.get_state_directory("safe");
+    let error = network.run_admin_as(&context, "add-admin bo --offline --output @new").await.unwrap_err();
+    assert!(error.contains("name of a technician") && !network.get_path("new").exists(), "{error}");
+    network.run_admin_as(&context, "add-admin grace --offline --output @new").await.unwrap();
+}
