@@ -185,8 +185,11 @@ impl Controller {
         let mut unreported = self.poll_contacts.list_polling_nodes();
         unreported.retain(|name| self.has_database_failed.load(Ordering::Relaxed) || !reports.contains_key(name));
         unreported.extend(self.poll_contacts.list_outdated_nodes(Duration::from_secs(CONTACT_TIMEOUT)));
-        let history = self.get_snapshot().history.clone();
-        let mut fleet = Fleet { directory, history, reports, unreported, now: get_unix_seconds() };
+        // A report from the future has an unknown age, since this replica's clock or the receiver's is wrong.
+        let (history, now) = (self.get_snapshot().history.clone(), get_unix_seconds());
+        unreported
+            .extend(reports.iter().filter(|(_, (received_at, _))| *received_at > now).map(|(name, _)| name.clone()));
+        let mut fleet = Fleet { directory, history, reports, unreported, now };
         fleet.unreported.extend(fleet.list_attached_connectors());
         Ok(fleet)
     }
@@ -322,7 +325,8 @@ impl Fleet<'_> {
     }
 
     pub fn get_recent_report(&self, name: &Name) -> Option<&(UnixSeconds, ReportedState)> {
-        let report = self.reports.get(name).filter(|(received_at, _)| self.now < received_at + CONTACT_TIMEOUT);
+        let report =
+            self.reports.get(name).filter(|(received_at, _)| self.now.abs_diff(*received_at) < CONTACT_TIMEOUT);
         report.filter(|_| self.directory.get_node(name.as_str()).is_some())
     }
 

@@ -228,8 +228,10 @@ impl Transaction<'_> {
             let translated = [0, 1].map(|index| {
                 let mut account = originals[index].map(|it| translate_account(it, &id_maps[index]));
                 // A staff list also sets the technicians that it leaves as they are, and those that it does not know.
+                // It sets no SCIM user.
                 let staff_version = sides[index].marks.staff_version;
                 if staff_version != base.marks.staff_version
+                    && account.as_ref().is_none_or(|it| it.get_scim_id().is_none())
                     && originals[1 - index].is_some_and(|it| it.kind == Kind::Technician && Some(it) != shared)
                 {
                     let account = account.get_or_insert_with(|| Account::new(Kind::Technician));

@@ -97,13 +97,17 @@ impl History {
             let is_plausible = |time: &u64| previous.is_none_or(|it| *time >= it.started_at);
             let end = source.covered_since.filter(is_plausible).unwrap_or(source.started_at);
             let is_reported = source.covered_since.is_some() && previous.is_none_or(|it| it.covered_since.is_some());
+            // A stop time that no known process confirms may be older than the last process that has run.
+            let unconfirmed_end = end.max(source.started_at);
+            let is_first = previous.is_none() && self.periods.first().is_none_or(|it| end <= it.enrolled_at);
             match previous {
                 Some(previous) if !previous.is_final => {
                     let start = previous.complete_until;
-                    self.add_gap(Some(start), end.max(start), "connector_crashed");
+                    self.add_gap(Some(start), unconfirmed_end.max(start), "connector_crashed");
                 }
                 Some(previous) if previous.has_handed_over(source) || previous.complete_until >= end => {}
                 previous if is_reported || (previous.is_none() && self.is_restored) => {
+                    let end = if is_first { end } else { unconfirmed_end };
                     self.add_gap(previous.map(|it| it.complete_until), end, "entries_lost")
                 }
                 _ => {}

@@ -83,13 +83,21 @@ impl AccessArgs {
 }
 
 pub(super) fn parse_time(text: &str) -> Result<UnixMilliseconds, String> {
-    let minutes = text.strip_suffix('Z').unwrap_or(text);
-    let timestamps = [text.into(), format!("{minutes}:00"), format!("{text}T00:00:00")];
-    let time = timestamps.iter().find_map(|it| humantime::parse_rfc3339_weak(it).ok()).or_else(|| {
+    let time = parse_timestamp(text).or_else(|| {
         humantime::parse_duration(text).ok().map(|age| SystemTime::now().checked_sub(age).unwrap_or(UNIX_EPOCH))
     });
     let time = time.ok_or("expected an age such as 2h or 30days, or in UTC 2027-01-09 or 2027-01-09T14:30:00Z")?;
     Ok(time.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64)
+}
+
+/// Parses a date, or a date and a time, in UTC.
+fn parse_timestamp(text: &str) -> Option<SystemTime> {
+    let (date, time) = text.split_once(['T', ' ']).unwrap_or((text, "00:00"));
+    let time = time.strip_suffix('Z').or(time.strip_suffix("+00:00")).unwrap_or(time);
+    // `humantime` ignores an offset that follows a fraction.
+    let is_valid = date.len() == "2027-01-09".len() && time.chars().all(|it| it.is_ascii_digit() || ":.".contains(it));
+    let seconds = if time.len() == "00:00".len() { ":00" } else { "" };
+    humantime::parse_rfc3339(&format!("{date}T{time}{seconds}Z")).ok().filter(|_| is_valid)
 }
 
 pub(super) fn format_csv(rows: &[AccessRow]) -> String {
@@ -232,5 +240,16 @@ mod tests {
     fn a_cell_cannot_start_a_formula_or_another_cell() {
         let row = AccessRow { user: Some("=1+1".into()), service: Some("a,\"b".into()), ..AccessRow::default() };
         assert!(format_csv(&[row]).ends_with("1970-01-01T00:00:00.000Z,,'=1+1,,\"a,\"\"b\",,,,,,,,\n"));
+    }
+
+    #[test]
+    fn offset_of_a_timestamp_is_refused_unless_it_is_zero() {
+        let expected = parse_time("2027-01-09T14:30:00Z");
+        for text in ["2027-01-09T14:30:00.000000+00:00", "2027-01-09T14:30:00.000Z", "2027-01-09T14:30:00+00:00"] {
+            assert_eq!(parse_time(text), expected, "{text}");
+        }
+        for zone in ["+02:00", "-05:30", "+0200", " 02:00", "+02", "+25:00", "Z+02:00", " CET", "é"] {
+            assert!(parse_time(&format!("2027-01-09T16:30:00.000{zone}")).is_err(), "{zone}");
+        }
     }
 }

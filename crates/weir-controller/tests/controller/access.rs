@@ -467,3 +467,21 @@ async fn expired_period_is_a_gap_also_after_the_retention_is_raised() {
         }
     }
 }
+
+#[tokio::test]
+async fn gap_before_a_process_ends_at_its_start_and_not_at_an_unconfirmed_stop() {
+    for has_predecessor in [false, true] {
+        let network = Network::start().await;
+        let mut process = Process::start(&network).await;
+        if has_predecessor {
+            let coverage = Some(Coverage::Since(process.started_at_ms));
+            process.send_batch(&AccessBatch { coverage, ..process.create_batch(0, Vec::new()) }).await.unwrap();
+        }
+        let stopped_at = (get_unix_seconds() + 1) * 1000;
+        process.started_at_ms = stopped_at + 3000;
+        let coverage = Some(Coverage::Since(stopped_at));
+        process.send_batch(&AccessBatch { coverage, ..process.create_batch(0, Vec::new()) }).await.unwrap();
+        let outcomes = list_outcomes(&network, &format!("--since {}", format_time(stopped_at + 2000))).await;
+        assert!(outcomes.iter().any(|outcome| outcome.starts_with("gap")), "{has_predecessor}");
+    }
+}

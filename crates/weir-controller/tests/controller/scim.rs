@@ -638,3 +638,19 @@ async fn withdrawal_without_an_effect_outlasts_an_earlier_grant_in_another_branc
         assert_eq!(report.contains("a change to ada"), is_withdrawn, "{case}: {report}");
     }
 }
+
+#[tokio::test]
+async fn merged_staff_list_takes_no_group_from_a_deactivated_user() {
+    let mut scim = Scim::start(None).await;
+    let mut relay = scim.api.network.add_node("relay-0").await;
+    let users = [scim.create_user("ada").await];
+    scim.api.network.run_admin("set-groups ada field").await.unwrap();
+    scim.api.network.run_admin("backup @backup").await.unwrap();
+    scim.patch_resource(&users[0], create_activation(false)).await;
+    sync_rows(&scim.api.network, "bo,field", "--yes").await.unwrap();
+    restore_and_fork(&mut scim.api.network, &mut relay, Some("backup")).await;
+    scim.api.network.invite("ada").await;
+    relay.synchronize_directory().await;
+    scim.patch_resource(&users[0], create_activation(true)).await;
+    assert_eq!(scim.get_groups("ada").await, json!(["field"]));
+}

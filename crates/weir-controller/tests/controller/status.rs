@@ -155,3 +155,16 @@ async fn failure_of_one_host_is_not_shown_as_that_of_its_service() {
     let reasons = list_fields(&network.query_admin("show ada").await["errors"], "reason");
     assert_eq!(reasons, ["host_unavailable typo.plant.example:80", "service_down"]);
 }
+
+#[tokio::test]
+async fn report_from_the_future_shows_neither_a_working_node_nor_a_session() {
+    let network = Network::start().await;
+    let (connector, ada) = (network.add_node("york-0").await, network.add_node("ada").await);
+    connector.send_report_with(Some(vec![ada.create_session()]), &[]).await;
+    assert_eq!(list_fields(&network.query_admin("sessions").await, "identity"), ["ada"]);
+    let statements = "UPDATE node_reports SET received_at = received_at + 3600; \
+                      UPDATE session_reports SET received_at = received_at + 3600";
+    execute_sqlite(&network.get_path("replica-0/controller.db"), statements).await;
+    assert_eq!(list_fields(&network.query_admin("nodes").await, "health").last().unwrap(), "unreported");
+    assert_eq!(network.query_admin("sessions").await, json!([]));
+}

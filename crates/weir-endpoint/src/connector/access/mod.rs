@@ -89,6 +89,8 @@ pub(super) struct AccessRecorder {
     is_successor: bool,
     /// From [`Spool::get_announcement`], once the process serves.
     announcement: OnceLock<AccessBatch>,
+    /// The time of the final batch of a clean stop.
+    stopped_at: OnceLock<UnixMilliseconds>,
     repetition: Mutex<Option<Repetition>>,
     clock: Clock,
     dialer: Dialer,
@@ -119,6 +121,7 @@ impl AccessRecorder {
             state_path,
             is_successor,
             announcement,
+            stopped_at: OnceLock::new(),
             // No controller tells a successor of its predecessor's gaps.
             repetition: Mutex::new(is_successor.then_some(Repetition::new(0))),
             clock,
@@ -150,6 +153,15 @@ impl AccessRecorder {
     pub async fn stop(self: &Arc<Self>) {
         let _ = tokio::time::timeout(STOP_TIMEOUT, self.flush_queue(Some(Ending::Stop))).await;
         let _ = tokio::time::timeout(UPLOAD_INTERVAL, self.upload_files(&mut Uploads::default())).await;
+        // The upload has changed the spool.
+        let recorder = self.clone();
+        let _ = tokio::time::timeout(UPLOAD_INTERVAL, spawn_blocking(move || recorder.record_stop())).await;
+    }
+
+    fn record_stop(&self) {
+        if let Some(time) = self.stopped_at.get() {
+            clean_stop::record_stop(&self.state_path, *time);
+        }
     }
 
     #[cfg(target_os = "linux")]
@@ -241,7 +253,8 @@ impl AccessRecorder {
             });
             let _ = recorder.announcement.set(announcement);
             if ending == Some(Ending::Stop) {
-                clean_stop::record_stop(&recorder.state_path, now);
+                let _ = recorder.stopped_at.set(now);
+                recorder.record_stop();
             }
         };
         let _ = spawn_blocking(flush).await;
