@@ -66,7 +66,7 @@ It was written while protocol 3 was unreleased, and changed the trie's hash, the
 | A new protocol version, with a migration of the log | Not built. Laptops would have no access between the relays' upgrade and their own |
 | Remove it | Chosen. The figures are those of the columns *Before*, apart from memory |
 
-So directory-leak is open again. No skippable addition alone can close it: a client of the release verifies one hash over all public records, and needs every service for that.
+So [directory-leak](bugs/directory-leak.md) is open again, except for targets. No skippable addition alone can close it: a client of the release verifies one hash over all public records, and needs every service for that.
 
 ## A compatible design, not built
 

@@ -29,4 +29,4 @@ Twelve limits in both directions, each on 60 seeds of the simulator with up to t
 
 ## Open
 
-A link has two ends. A single client behind a narrow port of its entry or last relay cannot be told from a narrow access link or site uplink, unless that relay's other link loses packets or also has a backlog. Each link's capacity estimate could settle it.
+A link has two ends. A single client behind a narrow port of its entry or last relay cannot be told from a narrow access link or site uplink, unless that relay's other link loses packets or also has a backlog. The verdict therefore [names both ends](bugs/wrong-diagnosis.md).

@@ -139,11 +139,16 @@ impl fmt::Display for PathDiagnosis {
         for (name, direction) in self.list_directions() {
             let is_download = name == "download";
             let explanation = match direction.bottleneck {
+                // A link has two ends, and its samples are the same whichever of them is narrow.
                 Bottleneck::AccessLink => {
-                    "the client's access link; try another network, or stop other transfers on it"
+                    "the client's access link or the entry relay's port, and it is unknown which; stop other transfers \
+                     or try another network, and tell Weir's administrator if that changes nothing"
                 }
                 Bottleneck::Relays => "the relays; tell Weir's administrator",
-                Bottleneck::SiteUplink => "the site's uplink or its connector; tell the site's operator",
+                Bottleneck::SiteUplink => {
+                    "the site's uplink, its connector or the last relay's port, and it is unknown which; tell the site's \
+                     operator, and Weir's administrator if the site's link is not full"
+                }
                 Bottleneck::Service if is_download => "the service, which sends no faster; the network has no backlog",
                 Bottleneck::Service => "the service, which reads no faster; the network has no backlog",
                 Bottleneck::Application if is_download => "no part of the path: the application reads no faster",

@@ -199,5 +199,6 @@ fn replica_with_a_slow_clock_that_no_node_polls_issues_no_expired_credential() {
     fs::write(&config, format!("state_directory = {:?}", state_directory.path())).unwrap();
     read_output(create_command(&["enroll", &token.to_string(), "--config"]).arg(config));
     let expires_at = state_directory.load_identity().unwrap().unwrap().credential().expires_at;
-    assert!(expires_at > started_at + 29 * 86_400, "{expires_at} at {started_at}");
+    // No relay has confirmed the enrollment to this replica, so the credential lasts an hour.
+    assert!(expires_at > started_at + 1800, "{expires_at} at {started_at}");
 }

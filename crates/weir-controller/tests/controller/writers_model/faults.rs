@@ -81,7 +81,7 @@ impl Model {
 
     async fn abandon_invitation(&mut self) {
         let name = self.choose_item(&NAMES);
-        if self.rows.contains_key(name) {
+        if self.run_command(format!("revoke {name}")).await.is_some() {
             self.run_after_abandoned(&format!("invite {name} --re-enroll"), &format!("revoke {name}")).await;
             self.revoked_names.insert(name.into());
             self.record_revocation(name);
@@ -112,13 +112,12 @@ impl Model {
     async fn wait_for_expired_grant(&mut self) {
         let (name, group) = (self.choose_item(&NAMES), self.choose_item(&["field", "ops"]));
         if self.run_command(format!("grant {name} {group} --for 1s")).await.is_some() {
-            let (connector, network) = (&mut self.connector, &self.scim.api.network);
+            let network = &self.scim.api.network;
             let has_ended = async || {
-                let entries = network.query_admin(&format!("audit {name} --limit 1")).await;
-                entries[0]["action"] != "grant"
+                let rows = network.query_admin("list technicians").await;
+                rows.as_array().unwrap().iter().all(|row| row["grants"] == json!([]))
             };
             wait_until("the grant has ended", has_ended).await;
-            connector.synchronize_directory().await;
         }
     }
 

@@ -84,4 +84,21 @@ mod tests {
         fs::write(original.join(SPOOL_DIRECTORY).join("file"), []).unwrap();
         assert_eq!(take_coverage(original, 4), Coverage::Since(4));
     }
+
+    mod known_issues {
+        use super::*;
+
+        /// See `journal/bugs/stale-stop-time.md`. Restoring the file beside an unchanged spool stands for the rollback.
+        #[test]
+        #[should_panic(expected = "the process in between is hidden")]
+        fn stop_time_does_not_count_after_the_rollback_of_a_block_device() {
+            let directory = tempfile::tempdir().unwrap();
+            let path = directory.path().join(FILE_NAME);
+            record_stop(directory.path(), 1);
+            let snapshot = fs::read(&path).unwrap();
+            take_coverage(directory.path(), 2);
+            fs::write(path, snapshot).unwrap();
+            assert_eq!(take_coverage(directory.path(), 3), Coverage::Since(3), "the process in between is hidden");
+        }
+    }
 }

@@ -1,0 +1,22 @@
+# directory-leak: every laptop holds all services
+
+Status: fixed for targets, and open for hosts and groups
+
+Found by a model reviewer.
+
+**Cause.** A client verifies one hash over all public records, and each service is one of them.
+
+**Targets.** A client uses only whether a service has one. The public record now has a target with an empty host, and a private record the real one, so clients and relays of 0.3.0 work unchanged. A connector of 0.3.0 reads only the public record. So a site's targets stay public until each of its connectors has sent a report with the new details, and become so again with a report that lacks them. The directory holds those facts, so that `apply`, a merge and every replica decide alike.
+
+| Option | Why not |
+|---|---|
+| A command that hides them | The default would leak, and a rollback would need it undone |
+| Count a connector that has not reported as old | Each enrollment would publish the site's targets for a moment |
+| A placeholder under `.invalid` | A search domain can resolve it. No connector can dial an empty host |
+| Let a successor's report count before it serves | A failed upgrade would leave the old process without targets |
+
+**Cost.** One directory for each connector of 0.3.0, and one at its upgrade. Such a connector that is enrolled or rolled back at a site with private targets refuses those services until a controller has its report. If the controllers are rolled back first, it needs `apply`. A laptop keeps what it has copied before.
+
+**Hosts and groups.** No compatible fix exists while a laptop of 0.3.0 must work. It needs every public record for the hash, and the hosts and groups of its own services among them, and all technicians verify the same head. Whoever may fetch that directory can claim to be such a laptop. [client-services.md](../client-services.md#a-compatible-design-not-built) has the design for a step after the last one.
+
+**Tests.** `confidentiality::client_gets_a_target_only_while_a_connector_of_its_site_reads_no_private_one`, and the seeded model in `private_targets.rs`, which found that a connector which returns with its old release left the targets private. `known_issues::laptop_holds_only_the_services_of_its_groups` is expected to fail.

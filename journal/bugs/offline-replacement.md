@@ -1,0 +1,13 @@
+# offline-replacement: `add-admin --offline` leaves the earlier credential valid
+
+Status: fixed
+
+Found by a model tester.
+
+**How it showed.** A stolen admin credential and its tokens kept working after its replacement, and after `status` with the new one.
+
+**Cause.** Only a command other than `status` recorded the new credential.
+
+**Fix.** Unless the database shows the name to be free, the command uses the new credential at once. If no controller accepts it within 5 s, it says what is pending, and `status` completes that too.
+
+**Test.** `admin::offline_admin_revokes_the_earlier_credential_at_once_or_with_its_first_status`.

@@ -1,0 +1,15 @@
+# revoked-user-name: `revoke` of a SCIM user's `userName` ends nothing
+
+Status: fixed
+
+Found by a model tester.
+
+**How it showed.** After a renaming, or for a new employee with a deleted user's `userName`, the command printed "Revoked" and the person's streams stayed open.
+
+**Cause.** The technician has another name then. `invite`, `link` and `sync` checked that, and `revoke` did not.
+
+**Fix.** It is refused with the technician's name, unless that one is revoked or named too. Revoking that technician instead would hit the new employee when a job repeats the leaver's revocation.
+
+**Left.** `access --user` and `show` take a reused name as the leaver's, whose record must stay readable.
+
+**Test.** `scim::revocation_of_a_user_name_is_refused_unless_it_ends_the_users_access`.
