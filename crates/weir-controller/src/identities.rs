@@ -300,9 +300,14 @@ impl Transaction<'_> {
     pub fn publish_groups(&mut self, name: &Name, account: &Account) {
         let entry = self.contents.identities.get(name.as_str());
         let oldest_generation = account.devices.iter().map(|device| device.generation).min();
-        if oldest_generation.is_some() || entry.is_some_and(|it| it.groups.is_some()) {
+        let groups = account.get_effective_groups();
+        // A restoration may have lost a first enrollment, which no directory shows unless the name has an entry.
+        let loses_group = |previous: &Account| previous.get_effective_groups().iter().any(|it| !groups.contains(it));
+        if oldest_generation.is_some()
+            || entry.map_or_else(|| self.base.get_account(name).is_some_and(loses_group), |it| it.groups.is_some())
+        {
             let minimum_generation = entry.map_or(0, |it| it.minimum_generation).max(oldest_generation.unwrap_or(0));
-            let entry = IdentityOverride { minimum_generation, groups: Some(account.get_effective_groups()) };
+            let entry = IdentityOverride { minimum_generation, groups: Some(groups) };
             self.contents.identities.insert(name.clone(), entry);
         }
     }

@@ -431,3 +431,17 @@ async fn each_name_counts_as_a_problem() {
     let expected = format!(">{} problems now", counts.iter().sum::<usize>());
     assert!(log_in(&network, "auditor").await.fetch_page("").await.body.contains(&expected));
 }
+
+#[tokio::test]
+async fn session_that_a_dump_of_version_0_3_0_restores_is_invalid() {
+    let network = start_network(None).await;
+    let client = log_in(&network, "owner").await;
+    let bytes = weir_directory::encode(&("weir-console", client.cookie.split_once('=').unwrap().1));
+    let id = data_encoding::BASE64URL_NOPAD.encode(aws_lc_rs::digest::digest(&aws_lc_rs::digest::SHA256, &bytes).as_ref());
+    log_out(&client).await;
+    let options = sqlx::sqlite::SqliteConnectOptions::new().filename(network.get_path("replica-0/access.db"));
+    let pool = sqlx::SqlitePool::connect_with(options).await.unwrap();
+    let query = sqlx::query("INSERT INTO console_sessions VALUES ($1, $2)").bind(id).bind(i64::MAX);
+    query.execute(&pool).await.unwrap();
+    assert_eq!(client.fetch_page("").await.status, 401);
+}

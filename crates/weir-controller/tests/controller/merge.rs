@@ -676,3 +676,24 @@ async fn log_that_a_retired_key_has_signed_waits_for_an_admin() {
         assert!(relay.is_authorized(&ada, "ssh") && !network.run_admin("status").await.unwrap().contains("recover"));
     }
 }
+
+#[tokio::test]
+async fn withdrawn_group_ends_for_a_device_whose_enrollment_is_lost() {
+    for command in ["set-groups bo field", "sync @staff.csv --yes", "grant bo ops --end", "invite bo --group field"] {
+        let (mut network, mut relay, _) = start_with_backup().await;
+        fs::write(network.get_path("staff.csv"), "name,groups\nada,field\nbo,field\n").unwrap();
+        let is_granted = command.starts_with("grant");
+        let token = network.invite(if is_granted { "bo --group field" } else { "bo --group field,ops" }).await;
+        if is_granted {
+            network.run_admin("grant bo ops --for 1h").await.unwrap();
+        }
+        relay.synchronize_directory().await;
+        let bo = network.enroll(&token, "bo").await.unwrap();
+        network.restore_disk(Some("backup.db")).await;
+        relay.synchronize_directory().await;
+        assert!(relay.is_authorized(&bo, "ssh") && network.get_state("bo").await != "enrolled", "{command}");
+        network.run_admin(command).await.unwrap();
+        relay.synchronize_directory().await;
+        assert_eq!(["tickets", "ssh"].map(|service| relay.is_authorized(&bo, service)), [true, false], "{command}");
+    }
+}

@@ -53,8 +53,9 @@ impl Transport {
     }
 
     /// It covers the cookie's name, because a browser also sends a loopback cookie to the host's other ports.
+    /// It differs from that of version 0.3.0, whose dumps restore sessions without the count of logouts.
     fn compute_session_id(self, cookie: &str) -> String {
-        compute_hash(self.get_cookie_name(), cookie)
+        compute_hash(&format!("session of {}", self.get_cookie_name()), cookie)
     }
 }
 
