@@ -8,8 +8,10 @@ Found by a model tester.
 
 **Cause.** The directory replaces the groups only of a name with a recorded device.
 
-**Fix.** It also does so for any name that loses a group. Doing it only after a restoration would miss one whose backup has everything but that enrollment.
+**Fix.** For one credential lifetime after a restoration, a name without a device that loses a group gets an entry with no groups, until its next enrollment. The lost device could not renew anyway.
 
-**Cost.** Such a name takes about 200 bytes on each node before its enrollment. An import, which only adds groups, publishes none.
+**Failed attempt.** An entry with the name's new groups gave a lost laptop the groups of its replacement's unused token, as `unused_token_gives_no_group_to_an_enrollment_that_left_no_trace` showed. The directory cannot express an intersection with a credential's groups.
+
+**Cost.** That name's first enrollment changes the directory. Applying the rule without a restoration would delay all such enrollments, so it misses a backup that has every entry except the lost enrollment, which no controller can tell from a restart.
 
 **Test.** `merge::withdrawn_group_ends_for_a_device_whose_enrollment_is_lost`.

@@ -16,6 +16,8 @@ Found by a model tester.
 | A field of the account | A withdrawal can concern a user that its branch does not have |
 | Repeat the withdrawals after the merge | Nodes would enforce the grant in between, and for good after a crash |
 
-**Cost.** A record of a kind that 0.3.0 skips, and an entry in memory for each removed membership and ended resource. A whole list also removes a user whom it names but whom only the other branch has.
+**Wrong guess.** The first version applied each withdrawal to all that the other branch held. A user's deletion then also unlinked its successor under the same name, which the writers' model test found. A withdrawal now takes only what the other branch has granted.
+
+**Cost.** A record of a kind that 0.3.0 skips, and an entry in memory for each removed membership. A whole list also removes a user whom it names but whom only the other branch has.
 
 **Tests.** `scim::withdrawal_without_an_effect_outlasts_an_earlier_grant_in_another_branch`, with eight cases, and `login::unlinking_and_reenrollment_outlast_an_earlier_link_and_token_in_another_branch`.

@@ -301,14 +301,18 @@ impl Transaction<'_> {
         let entry = self.contents.identities.get(name.as_str());
         let oldest_generation = account.devices.iter().map(|device| device.generation).min();
         let groups = account.get_effective_groups();
-        // A restoration may have lost a first enrollment, which no directory shows unless the name has an entry.
+        // A restoration may have lost a first enrollment, which no directory shows. That credential's groups are unknown,
+        // and a replacement could add to them, so it loses all. The next enrollment replaces the entry.
+        let no_access = IdentityOverride { minimum_generation: 0, groups: Some(Vec::new()) };
         let loses_group = |previous: &Account| previous.get_effective_groups().iter().any(|it| !groups.contains(it));
-        if oldest_generation.is_some()
-            || entry.map_or_else(|| self.base.get_account(name).is_some_and(loses_group), |it| it.groups.is_some())
-        {
+        let is_restored = self.is_recent(self.marks.restored_at) || self.is_recent(self.marks.incomplete_at);
+        if oldest_generation.is_some() || entry.is_some_and(|it| it.groups.is_some() && *it != no_access) {
             let minimum_generation = entry.map_or(0, |it| it.minimum_generation).max(oldest_generation.unwrap_or(0));
-            let entry = IdentityOverride { minimum_generation, groups: Some(groups) };
-            self.contents.identities.insert(name.clone(), entry);
+            self.contents
+                .identities
+                .insert(name.clone(), IdentityOverride { minimum_generation, groups: Some(groups) });
+        } else if entry.is_none() && is_restored && self.base.get_account(name).is_some_and(loses_group) {
+            self.contents.identities.insert(name.clone(), no_access);
         }
     }
 

@@ -242,13 +242,18 @@ impl Transaction<'_> {
                 }
                 account
             });
+            let shared = shared.map(|it| translate_account(it, &shared_ids));
             let [own, other] = [0, 1].map(|index| {
                 let mut account = translated[index].clone()?;
-                self.apply_withdrawals(&pairs[1 - index], &name, &mut account, translated[1 - index].as_ref());
+                self.apply_withdrawals(
+                    &pairs[1 - index],
+                    &name,
+                    &mut account,
+                    [shared.as_ref(), translated[1 - index].as_ref()],
+                );
                 Some(account)
             });
             let mut has_lost_change = [&own, &other] != translated.each_ref();
-            let shared = shared.map(|it| translate_account(it, &shared_ids));
             let account = match (own, other) {
                 (own, other) if other == shared => own,
                 (own, other) if own == shared => other,

@@ -203,8 +203,7 @@ impl<'a> Transaction<'a> {
         }
         !(audit.is_empty() && deliveries.is_empty() && merged_hashes.is_empty() && recoveries.is_empty())
             || self.is_signature_required
-            || !self.entry.scim_resources.is_empty()
-            || !self.entry.withdrawals.is_empty()
+            || self.entry.scim_resources.len() + self.entry.withdrawals.len() > 0
             || self.marks != self.base.marks
             || self.accounts != self.base.accounts
             || self.contents != *self.base.contents()

@@ -60,7 +60,10 @@ impl BranchPair<'_> {
     fn find_ended_resource(&self, kind: ResourceKind, id: u64) -> Option<(u64, Option<&Arc<Resource>>)> {
         let (own, opposite) = (self.own.scim.get_table(kind).get(&id), self.opposite.scim.get_resource(kind, id)?);
         let version = self.find_later_version(&Withdrawal::Resource(kind, id), opposite.version)?;
-        own.is_none_or(|own| !own.is_active && opposite.is_active).then_some((version, own))
+        // Otherwise the comparison of values finds the withdrawal.
+        let is_granted = self.shared.scim.get_resource(kind, id).is_none_or(|it| !it.is_active && opposite.is_active);
+        let has_ended = own.is_none_or(|own| !own.is_active && opposite.is_active);
+        (has_ended && (is_granted || kind == ResourceKind::Group)).then_some((version, own))
     }
 }
 
@@ -83,21 +86,22 @@ impl Transaction<'_> {
         }
     }
 
-    /// Takes from `account`, which is the opposite one, what `pair.own` has withdrawn later. `own_account` is that
-    /// branch's. Both have the merged ids of their groups.
+    /// Takes from `account`, which is the opposite one, what its branch has granted and `pair.own` has withdrawn later.
+    /// All three accounts have the merged ids of their groups.
     pub fn apply_withdrawals(
         &self,
         pair: &BranchPair<'_>,
         name: &Name,
         account: &mut Account,
-        own_account: Option<&Account>,
+        [shared_account, own_account]: [Option<&Account>; 2],
     ) {
         let account_version = account.version;
         let is_later = |withdrawal| pair.find_later_version(&withdrawal, account_version).is_some();
         let Some(link) = account.provider.as_deref_mut() else { return };
-        let own_link = own_account.and_then(|it| it.provider.as_deref());
-        let own_subject = own_link.and_then(|it| it.subject.clone());
-        if link.subject != own_subject && is_later(Withdrawal::Subject(name.clone())) {
+        let links = [shared_account, own_account].map(|account| account?.provider.as_deref());
+        let [shared_subject, own_subject] = links.map(|link| link?.subject.clone());
+        if link.subject != shared_subject && link.subject != own_subject && is_later(Withdrawal::Subject(name.clone()))
+        {
             link.subject = own_subject;
             let is_shared = |generation| own_account.is_some_and(|it| it.find_device(generation).is_some());
             account.devices.retain(|device| !device.is_signed_in || is_shared(device.generation));
@@ -108,19 +112,21 @@ impl Transaction<'_> {
             self.contents.groups.get(group_name.as_str()).copied()
         };
         let is_removed = |&mut group_id: &mut u64| {
-            own_link.is_none_or(|it| !it.scim_groups.contains(&group_id))
+            links.iter().flatten().all(|it| !it.scim_groups.contains(&group_id))
                 && (is_later(Withdrawal::Member { group_id, user_id })
                     || is_later(Withdrawal::MemberList { group_id })
                     || pair.find_ended_resource(ResourceKind::Group, group_id).is_some())
         };
         let removed_groups: Vec<_> = link.scim_groups.extract_if(.., is_removed).filter_map(find_group).collect();
         account.groups.retain(|group| !removed_groups.contains(group));
-        if let Some(own_account) = own_account.filter(|_| is_later(Withdrawal::Groups(name.clone()))) {
+        if is_later(Withdrawal::Groups(name.clone())) {
+            let is_held =
+                |group: &GroupId| shared_account.iter().chain(&own_account).any(|it| it.groups.contains(group));
             let is_managed = |group: &GroupId| link.scim_groups.iter().any(|id| find_group(*id) == Some(*group));
-            account.groups.retain(|group| own_account.groups.contains(group) || is_managed(group));
+            account.groups.retain(|group| is_held(group) || is_managed(group));
         }
         let Some((version, resource)) = pair.find_ended_resource(ResourceKind::User, user_id) else { return };
-        if resource.is_none() {
+        if resource.is_none() && pair.shared.scim.get_resource(ResourceKind::User, user_id).is_none() {
             // As after any deletion, the subject stays, so that no login creates another account.
             let user = pair.opposite.scim.get_resource(ResourceKind::User, user_id);
             let attributes = user.map(Resource::parse_attributes).unwrap_or_default();

@@ -46,7 +46,8 @@ impl Transaction<'_> {
             ResourceKind::User => self.save_user(id, previous, edit.as_ref().map(|edit| &edit.attributes))?,
             ResourceKind::Group => (self.save_group(id, previous, edit.as_ref())?, false),
         };
-        if previous.is_some() {
+        // The end of an active user revokes its account, which every merge keeps.
+        if previous.is_some_and(|it| !it.is_active) {
             self.record_withdrawals(kind, id, edit.as_ref());
         }
         let version = previous.map_or(0, |it| it.version);
@@ -69,7 +70,7 @@ impl Transaction<'_> {
         Ok(())
     }
 
-    /// For a request to the existing resource `id`.
+    /// For a request to the existing group or inactive user `id`.
     fn record_withdrawals(&mut self, kind: ResourceKind, id: u64, edit: Option<&Edit<'_>>) {
         match edit {
             Some(edit) if !edit.has_removal() => {}

@@ -437,7 +437,8 @@ async fn session_that_a_dump_of_version_0_3_0_restores_is_invalid() {
     let network = start_network(None).await;
     let client = log_in(&network, "owner").await;
     let bytes = weir_directory::encode(&("weir-console", client.cookie.split_once('=').unwrap().1));
-    let id = data_encoding::BASE64URL_NOPAD.encode(aws_lc_rs::digest::digest(&aws_lc_rs::digest::SHA256, &bytes).as_ref());
+    let id =
+        data_encoding::BASE64URL_NOPAD.encode(aws_lc_rs::digest::digest(&aws_lc_rs::digest::SHA256, &bytes).as_ref());
     log_out(&client).await;
     let options = sqlx::sqlite::SqliteConnectOptions::new().filename(network.get_path("replica-0/access.db"));
     let pool = sqlx::SqlitePool::connect_with(options).await.unwrap();

@@ -694,6 +694,9 @@ async fn withdrawn_group_ends_for_a_device_whose_enrollment_is_lost() {
         assert!(relay.is_authorized(&bo, "ssh") && network.get_state("bo").await != "enrolled", "{command}");
         network.run_admin(command).await.unwrap();
         relay.synchronize_directory().await;
-        assert_eq!(["tickets", "ssh"].map(|service| relay.is_authorized(&bo, service)), [true, false], "{command}");
+        assert!(!relay.is_authorized(&bo, "ssh"), "{command}");
+        let laptop = network.enroll(&network.invite("bo").await, "laptop").await.unwrap();
+        relay.synchronize_directory().await;
+        assert_eq!(["tickets", "ssh"].map(|service| relay.is_authorized(&laptop, service)), [true, false], "{command}");
     }
 }

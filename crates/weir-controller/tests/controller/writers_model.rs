@@ -351,7 +351,9 @@ async fn run_sequence(seed: u64, has_faults: bool) {
         log: vec![format!("seed {seed}")],
     };
     let mut faults = if has_faults { Some(faults::Faults::start(&model).await) } else { None };
-    for _ in 0..STEP_COUNT {
+    for index in 0..STEP_COUNT {
+        // A renewal reads its device's directory, whose name must differ from that of the next device.
+        model.log.extend(has_faults.then(|| format!("step {index}")));
         if let Some(faults) = &mut faults
             && model.rng.random_ratio(1, 4)
         {

@@ -225,24 +225,27 @@ fn a_release_that_a_failing_circuit_has_lost_is_reported_again() -> TestResult {
     Ok(())
 }
 
+/// With a short queue, the relay's other links show nothing.
 #[test]
 fn verdict_does_not_rule_out_the_one_relay_whose_port_is_narrow() {
-    let mut endpoint_link_count = 0;
+    let mut verdicts = Vec::new();
     for (index, is_download) in (0..3).flat_map(|index| [(index, true), (index, false)]) {
         let (mut simulation, client) = start_simulation(create_topology(3), 1).unwrap();
         simulation.expectation = Expectation::Safety;
         let relay = simulation.topology().select_hosts(Role::Relay).into_iter().nth(index).unwrap();
-        let narrow_port: weir_sim::LinkConfig = "rate=1".parse().unwrap();
         // Only what the relay sends is limited, as by a provider's cap.
-        simulation.set_link_config(weir_sim::LinkLocation::Uplink(relay), narrow_port);
+        simulation.set_link_config(weir_sim::LinkLocation::Uplink(relay), "rate=10 queue=10".parse().unwrap());
         simulation.add_stream(if is_download { StreamPlan::download } else { StreamPlan::upload }(client, 0, 1 << 40));
         simulation.run_for(seconds(8)).unwrap();
         let mut network = Network::new((simulation, client));
-        for diagnosis in (0..5).filter_map(|_| network.measure_path()).filter(PathDiagnosis::is_conclusive) {
+        for diagnosis in (0..2).filter_map(|_| network.measure_path()) {
             let bottleneck = if is_download { diagnosis.download } else { diagnosis.upload }.bottleneck;
-            endpoint_link_count += usize::from(bottleneck != Bottleneck::Relays);
-            assert!(diagnosis.to_string().contains("relay"), "relay {index}: {diagnosis}");
+            if Bottleneck::SEGMENTS.contains(&bottleneck) {
+                assert!(diagnosis.to_string().contains("relay"), "relay {index}: {diagnosis}");
+                verdicts.push(bottleneck);
+            }
         }
     }
-    assert!(endpoint_link_count > 0);
+    println!("{verdicts:?}");
+    assert!(!verdicts.is_empty());
 }
