@@ -294,7 +294,7 @@ impl Outbound {
         if let Some(delays) = report.delays {
             controller.check_kept_rate(&newest, delays);
             controller.seed_baseline(pings, delays);
-            controller.update_crowding(now, byte_count, delays);
+            controller.update_crowding(now, byte_count, delays, report.is_cpu_saturated());
         }
         let delays = report.delays.filter(|_| spike.is_none());
         if let Some(delays) = delays {

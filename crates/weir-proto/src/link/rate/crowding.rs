@@ -73,6 +73,8 @@ pub(super) struct Crowding {
     /// The queueing delays of the last two reports, the latest first.
     delays: [f64; 2],
     peak_delay: f64,
+    /// At either end, as of the last report.
+    is_cpu_saturated: bool,
     share: Option<Share>,
 }
 
@@ -110,13 +112,20 @@ impl Crowding {
         let is_sudden = delay >= LONG_DELAY && flight_bytes < MAX_SMALL_FLIGHT && self.may_be_own_queue(now);
         let is_lasting =
             self.loss_score >= LASTING_LOSS_SCORE && (delay >= MIN_OVERFLOWING_DELAY || flight_bytes < MAX_TINY_FLIGHT);
-        if is_sudden || is_lasting {
+        if (is_sudden && !self.is_cpu_saturated) || is_lasting {
             let min_response_time = sample.path_rtt + RESPONSE_MARGIN;
             self.share = Some(Share { window: MIN_WINDOW, min_response_time, queued_at: now });
             self.drained_at = now;
             tracing::debug!(event = "link_crowded", is_sudden, ?sample);
         }
         self.share.is_some()
+    }
+
+    /// A saturated CPU delays records and serves connections out of order, which looks like a loss behind a long queue.
+    /// That delay does not fall with this link's rate, so only losses that go on can show a crowd.
+    pub fn record_cpu_use(&mut self, is_saturated: bool) {
+        self.is_cpu_saturated = is_saturated;
+        self.share.take_if(|_| is_saturated && self.loss_score < 1.0);
     }
 
     fn may_be_own_queue(&self, now: Instant) -> bool {
@@ -155,5 +164,33 @@ impl Crowding {
             (self.share, self.loss_score) = (None, 0.0);
             tracing::debug!(event = "link_uncrowded", foreign_time);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Reports a packet with a delay of 200 ms in each 100 ms for 5 s. Returns whether the link is crowded at the end.
+    fn is_crowded(first_saturated_step: u64, loss_interval: u64) -> bool {
+        let get_time = |step: u64| Instant::from_micros(100_000 * (1000 + step));
+        let mut crowding = Crowding::default();
+        crowding.restart(get_time(0), false);
+        for step in 0..50 {
+            crowding.record_cpu_use(step >= first_saturated_step);
+            crowding.record_report(get_time(step), PACKET, 0.2);
+            if step % loss_interval == 2 {
+                crowding
+                    .record_loss(get_time(step), LossSample { kernel_rtt: None, path_rtt: 0.001, delivered_rate: 4e4 });
+            }
+        }
+        crowding.get_rate().is_some()
+    }
+
+    #[test]
+    fn only_lasting_loss_shows_a_crowd_behind_a_saturated_cpu() {
+        assert!(is_crowded(u64::MAX, 100));
+        assert!(!is_crowded(0, 100) && !is_crowded(10, 100));
+        assert!(is_crowded(0, 4));
     }
 }

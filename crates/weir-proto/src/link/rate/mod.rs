@@ -436,8 +436,9 @@ impl RateController {
     }
 
     /// Called before [`Self::handle_report`], also for delays that look like a retransmission, as a crowded queue's do.
-    pub fn update_crowding(&mut self, now: Instant, byte_count: u64, delays: Delays) {
+    pub fn update_crowding(&mut self, now: Instant, byte_count: u64, delays: Delays, is_cpu_saturated: bool) {
         if self.share_rate.is_infinite() {
+            self.crowding.record_cpu_use(is_cpu_saturated);
             let delay = self.baseline.measure_delay(delays);
             self.crowding.record_report(now, byte_count as f64, delay);
             self.baseline.is_crowded = self.crowding.get_rate().is_some();
