@@ -106,7 +106,7 @@ impl Channel {
                 self.occupy_link(arrival, MTU, rate);
             }
         }
-        self.occupy_link(entered_at, size, rate);
+        self.occupy_link(entered_at, size + self.config.overhead_bytes, rate);
         self.busy_until.max(entered_at)
     }
 

@@ -13,6 +13,8 @@ pub struct ConfigError(pub(crate) String);
 pub struct LinkConfig {
     /// Mean bits per second, counting IP headers. `None` is unlimited, and then nothing queues.
     pub rate: Option<u64>,
+    /// Each packet takes as long to serialize as one that has this many more bytes. A large value limits the packet rate.
+    pub overhead_bytes: u64,
     pub queue_limit: QueueLimit,
     /// One-way propagation delay.
     pub delay: Duration,
@@ -55,6 +57,7 @@ impl Default for LinkConfig {
     fn default() -> Self {
         Self {
             rate: None,
+            overhead_bytes: 0,
             queue_limit: QueueLimit::Time(Duration::from_millis(100)),
             delay: Duration::ZERO,
             jitter: Duration::ZERO,

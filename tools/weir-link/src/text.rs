@@ -6,8 +6,8 @@ use std::{fmt, str::FromStr, time::Duration};
 
 use crate::{ConfigError, LinkConfig, QueueLimit, Trace};
 
-const KEYS: &str = "rate, queue, queue_bytes, queue_packets, delay, jitter, loss, loss_burst, min_loss_size, bucket, \
-                    step_rate, step_time, variation, variation_time, aggregation, cross_traffic, trace";
+const KEYS: &str = "rate, overhead, queue, queue_bytes, queue_packets, delay, jitter, loss, loss_burst, min_loss_size, \
+                    bucket, step_rate, step_time, variation, variation_time, aggregation, cross_traffic, trace";
 
 impl FromStr for LinkConfig {
     type Err = ConfigError;
@@ -23,6 +23,7 @@ impl FromStr for LinkConfig {
             let parse_time = || parse_number().map(|number: f64| Duration::from_nanos((number * 1e6).round() as u64));
             match key.to_ascii_lowercase().as_str() {
                 "rate" => config = config.with_rate_mbit(parse_number()?),
+                "overhead" => config.overhead_bytes = parse_number()? as u64,
                 "queue" => config.queue_limit = QueueLimit::Time(parse_time()?),
                 "queue_bytes" => config.queue_limit = QueueLimit::Bytes(parse_number()? as u64),
                 "queue_packets" => config.queue_limit = QueueLimit::Packets(parse_number()? as u64),
@@ -63,6 +64,7 @@ impl fmt::Display for LinkConfig {
             write!(formatter, " step_rate={} step_time={}", rate as f64 / 1e6, to_millis(self.step_time))?;
         }
         let values = [
+            ("overhead", self.overhead_bytes as f64),
             ("delay", to_millis(self.delay)),
             ("jitter", to_millis(self.jitter)),
             ("loss", self.loss),
