@@ -90,6 +90,9 @@ impl Simulation {
         };
         let now = self.clock.now;
         let has_data = self.workers[worker].machine.use_engine(session_number, |engine| {
+            // Like any driver, it answers a `Ready` event by asking for capacity. Its socket has nothing to read.
+            engine.reserve_send_capacity(key);
+            engine.write_stream(now, key, &[]);
             engine.confirm_delivery(now, key, 0);
             !engine.peek_stream(key)[0].is_empty()
         });
