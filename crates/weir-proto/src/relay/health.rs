@@ -24,6 +24,8 @@ const JITTER_THRESHOLDS_PERCENT: (u32, u32) = (250, 200);
 /// The same for a delay that stands: each of the last samples has half of that jitter. Stalls leave some pongs on time.
 const STANDING_THRESHOLDS_PERCENT: (u32, u32) = (125, 110);
 const STANDING_SAMPLE_COUNT: usize = 6;
+/// A path has six ports of relays in each direction, so this standing delay makes a reply look lost.
+const QUEUE_THRESHOLDS_MS: (u16, u16) = (100, 50);
 const LOAD_THRESHOLDS_PERCENT: (u8, u8) = (90, 75);
 /// The score of a backlog rises by 1 in each tick that has one, up to the first value, and otherwise falls by 1.
 const BACKLOG_THRESHOLDS: (u8, u8) = (20, 1);
@@ -188,6 +190,8 @@ pub(super) struct HealthMonitor {
     pub normal_jitter: Duration,
     /// Before `normal_jitter` is subtracted.
     pub measured_impairment: Impairment,
+    /// Every recent pong on most of the nearest links has waited for long, whatever the other relays suffer.
+    pub has_standing_queue: bool,
     impairment: Impairment,
 }
 
@@ -219,7 +223,9 @@ impl HealthMonitor {
             saturated_kbit_s: self.load.is_persistent.then(|| to_kbit_s(workload.forwarded_bytes_per_second)),
         };
         let was_slow = self.impairment.extra_delay_ms > 0 || self.impairment.loss_permille > 0;
-        let threshold = get_threshold(self.normal_jitter, self.get_common_value(|it| it.standing_ms), was_slow);
+        let standing_ms = self.get_common_value(|it| it.standing_ms);
+        self.has_standing_queue = passes_threshold(standing_ms, self.has_standing_queue, QUEUE_THRESHOLDS_MS);
+        let threshold = get_threshold(self.normal_jitter, standing_ms, was_slow);
         self.impairment = self.measured_impairment.subtract_normal(self.normal_jitter, threshold);
         self.select_probes(now)
     }

@@ -2,7 +2,12 @@
 //!
 //! Every status reaches every relay, so each reason for one has a rate that falls as the network grows.
 
-use std::{cmp::Reverse, collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    cmp::Reverse,
+    collections::BTreeMap,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use rand::RngExt;
 use weir_directory::{
@@ -101,6 +106,7 @@ impl Relay {
                 self.links.check_liveness(now, id);
             }
         }
+        self.shared.has_standing_queue.store(monitor.has_standing_queue, Relaxed);
         self.shared.set_impairment(monitor.impairment());
         *self.shared.measured_impairment.lock() = monitor.measured_impairment;
         self.publication.monitor = monitor;

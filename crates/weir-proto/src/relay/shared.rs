@@ -45,6 +45,8 @@ pub struct RelayShared {
     impairment: Mutex<Impairment>,
     /// The same with what most relays suffer too.
     pub(super) measured_impairment: Mutex<Impairment>,
+    /// A queue in front of the host delays most of its nearest links.
+    pub(super) has_standing_queue: AtomicBool,
     /// By worker, for the first one's health monitor.
     pub(super) link_samples: Mutex<Vec<Vec<(Name, LinkSample)>>>,
     /// The relays that the first worker cannot reach. Only it keeps links that carry no circuits.
@@ -102,6 +104,7 @@ impl RelayShared {
             statuses: Mutex::default(),
             impairment: Mutex::default(),
             measured_impairment: Mutex::default(),
+            has_standing_queue: AtomicBool::new(false),
             directory: RwLock::new(directory.map(Arc::new)),
             update_caches: Default::default(),
             update_slot,

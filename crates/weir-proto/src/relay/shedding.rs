@@ -1,15 +1,20 @@
 //! Asks clients to move circuits away from a relay that is nearly saturated or degraded, while a neighbor has room.
 //!
 //! A circuit is only asked, never closed, and under load only a few a second, so that the next relay is not overloaded in turn.
+//! A relay with a queue that its circuits cannot avoid marks their cells instead, so that their ends add no load.
 //! `journal/overload-control.md` has the reasons.
 
-use std::time::Duration;
+use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use rand::seq::IteratorRandom;
 use weir_directory::{Directory, StatusBody};
 
 use super::{CircuitKey, Relay, health::MIN_CONTENDING_COUNT};
-use crate::{Instant, timeouts::SHED_TIME, wire::Notice};
+use crate::{
+    Instant,
+    timeouts::SHED_TIME,
+    wire::{CpuLoad, Notice},
+};
 
 /// Below the load at which the relay reports itself as saturated.
 const SHEDDING_LOAD_PERCENT: u8 = 85;
@@ -42,14 +47,19 @@ pub(super) enum Shedding {
 impl Relay {
     /// Runs once a second.
     pub(super) fn plan_shedding(&mut self) -> Option<Shedding> {
-        let impairment = self.shared.get_impairment();
-        let has_spare_relay = || self.directory.as_ref().is_some_and(|directory| self.has_spare_relay(directory));
-        if impairment.estimate_delay() >= EVACUATION_DELAY && impairment.saturated_kbit_s.is_none() {
-            return has_spare_relay().then_some(Shedding::Evacuate);
-        }
+        let (impairment, has_queue) = (self.shared.get_impairment(), self.shared.has_standing_queue.load(Relaxed));
         let is_busy = self.shared.get_load_percent() >= SHEDDING_LOAD_PERCENT || impairment.saturated_kbit_s.is_some();
-        let is_hot = if is_busy { self.circuit_counts.len() >= MIN_CONTENDING_COUNT } else { impairment.is_degraded() }
-            && has_spare_relay();
+        let is_hot = if is_busy { self.circuit_counts.len() >= MIN_CONTENDING_COUNT } else { impairment.is_degraded() };
+        let is_slow = impairment.estimate_delay() >= EVACUATION_DELAY && impairment.saturated_kbit_s.is_none();
+        let directory = self.directory.as_ref().filter(|_| is_hot || is_slow);
+        let (spare_count, alternative_count) = directory.map_or((0, 0), |it| self.count_spare_relays(it));
+        // If most alternatives have the queue too, load has caused it, and the rest have no room for all circuits.
+        let must_evacuate = is_slow && spare_count > 0 && (!has_queue || 2 * spare_count >= alternative_count);
+        self.links.port_load = if has_queue && !must_evacuate { CpuLoad::Overloaded } else { CpuLoad::Normal };
+        if is_slow {
+            return must_evacuate.then_some(Shedding::Evacuate);
+        }
+        let is_hot = is_hot && spare_count > 0;
         let was_hot = std::mem::replace(&mut self.is_hot, is_hot);
         is_hot.then(|| if was_hot { Shedding::Compare(Vec::new()) } else { Shedding::StartCounts })
     }
@@ -84,21 +94,26 @@ impl Relay {
         self.statistics.shed_circuit_count += 1;
     }
 
-    /// Whether another relay of this region has room, or of any region if this one has no other.
-    fn has_spare_relay(&self, directory: &Directory) -> bool {
+    /// Counts the other relays that have room, and all that are not draining. They are of this region, if it has another.
+    fn count_spare_relays(&self, directory: &Directory) -> (usize, usize) {
         // Otherwise every path crosses this relay.
         if directory.enrolled_relays().nth(3).is_none() {
-            return false;
+            return (0, 0);
         }
         let (statuses, name) = (self.shared.statuses.lock(), &self.shared.name);
         let region = directory.get_relay_region(name);
         let is_alone = region.is_none_or(|region| directory.mesh().select_peers(name, region).next().is_none());
-        statuses.iter().any(|status| {
-            matches!(&status.body, StatusBody::Relay(body) if !body.impairment.is_degraded())
-                && status.load_percent < SPARE_LOAD_PERCENT
-                && !status.is_draining
+        let alternatives = statuses.iter().filter(|status| {
+            !status.is_draining
                 && status.name != *name
                 && (is_alone || directory.get_relay_region(&status.name) == region)
+        });
+        alternatives.fold((0, 0), |(spare_count, count), status| match &status.body {
+            StatusBody::Relay(body) => {
+                let has_room = !body.impairment.is_degraded() && status.load_percent < SPARE_LOAD_PERCENT;
+                (spare_count + usize::from(has_room), count + 1)
+            }
+            StatusBody::Connector(_) => (spare_count, count),
         })
     }
 }

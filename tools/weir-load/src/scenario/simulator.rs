@@ -427,6 +427,11 @@ impl Network {
                 ];
                 values.into_iter().for_each(|(name, value)| add_value((node.name.as_str(), "relay"), name, value));
             }
+            if node.role == "relay" {
+                let (ports, key) = (list_locations(host, None)[0], (node.name.as_str(), "relay"));
+                let queue_delay = ports.map(|it| self.simulation.get_queue_delay(it)).into_iter().max();
+                add_value(key, "port_queue_ms", queue_delay.unwrap_or_default().as_millis() as u64);
+            }
             if let Some(client) = self.simulation.get_client(host) {
                 let (statistics, key) = (client.collect_subflow_statistics(), ("clients", "clients"));
                 add_value(key, "descriptors", self.simulation.count_sockets(host) as u64);

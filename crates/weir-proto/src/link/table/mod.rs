@@ -148,6 +148,8 @@ pub struct LinkTable<T> {
     accounts: Accounts,
     gossip_memory: GossipMemory,
     stalled_link: Option<LinkId>,
+    /// At a relay: the mark for a queue in front of its host.
+    pub(crate) port_load: CpuLoad,
     /// At a connector.
     port: Option<Port>,
 }
@@ -184,6 +186,7 @@ impl<T: Copy> LinkTable<T> {
             accounts,
             gossip_memory: GossipMemory { budget: gossip_budget, slot },
             stalled_link: None,
+            port_load: CpuLoad::Normal,
             port: None,
         }
     }
@@ -480,7 +483,7 @@ impl<T: Copy> LinkTable<T> {
         link.cpu_load = self.cpu.get_load(now);
         link.bulk.cpu_use = self.cpu.get_use(now, link.peer.role);
         link.receiver.is_saturated = self.cpu.is_any_saturated(now);
-        link.cpu_load = link.cpu_load.max(self.accounts.get_bandwidth_load(now));
+        link.cpu_load = link.cpu_load.max(self.port_load).max(self.accounts.get_bandwidth_load(now));
         let mut writer = RecordWriter::new(buffer);
         let had_request = link.bulk.connections.is_request_pending;
         link.write_record(now, connection, &mut writer, &mut self.accounts, source);
