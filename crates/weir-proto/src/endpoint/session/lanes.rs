@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 
 use super::{
     INTERACTIVE, MAX_COPY_SIZE, Session,
+    typing::TypingBudget,
     write_pacer::{BATCH_SIZE, WritePacer},
 };
 use crate::{
@@ -42,6 +43,7 @@ const DATA_HEADER_SIZE: usize = 8;
 #[derive(Debug)]
 pub(super) struct InteractiveBudget {
     tokens: TokenBucket,
+    typing: TypingBudget,
     pub pacer: WritePacer,
     /// Streams whose backlog waits for the next batch, and when that is due.
     held_streams: Vec<StreamKey>,
@@ -59,6 +61,7 @@ impl Default for InteractiveBudget {
         let (pacer, held_streams, overflow_indexes, next_overflow_index, last_writer_index) = Default::default();
         Self {
             tokens,
+            typing: TypingBudget::default(),
             pacer,
             held_streams,
             release_at: Instant::NEVER,
@@ -73,6 +76,9 @@ impl Session {
     /// Gives the stream's backlog to the interactive lane if the allowances cover it, and returns the bytes that it took.
     fn assign_backlog(&mut self, now: Instant, stream: &mut Stream, is_allowed: bool) -> usize {
         let (size, backlog_size) = (stream.send.count_unassigned_bytes(), stream.send.unsent());
+        if stream.typing.is_backlog_typed() && stream.send.try_assign_interactive(size) {
+            return size + DATA_HEADER_SIZE;
+        }
         let (cost, tokens) = (size.max(MIN_WRITE_COST), &mut self.interactive_allowance.tokens);
         let has_room = backlog_size + self.channels[INTERACTIVE].sender.retained() <= MAX_COPY_SIZE;
         let is_keystroke = size <= KEYSTROKE_SIZE && backlog_size <= MAX_COPY_SIZE;
@@ -102,6 +108,9 @@ impl Session {
 
     /// Called when the link pulls the stream's interactive bytes. Those beyond the window take a paced lane.
     pub(super) fn enforce_interactive_window(&self, stream: &mut Stream) {
+        if stream.typing.is_backlog_typed() {
+            return;
+        }
         let size: usize = stream.send.get_pending_data(Lane::Interactive).1.iter().map(|part| part.len()).sum();
         let rtt = self.interactive_allowance.pacer.get_base_rtt().unwrap_or(self.rtt().as_secs_f64());
         let window_size = MIN_WINDOW_SIZE.max((WINDOW_RATE * rtt) as usize);
@@ -122,7 +131,8 @@ impl Engine {
     ) {
         let stream = &mut *self.streams[key];
         let (was_held, has_paced_backlog) = (stream.send.is_held(), stream.send.has_paced_backlog());
-        let is_sparse = WritePacer::is_sparse(stream.send.commit(now, size, is_read_full, stream.is_flow()));
+        let idle_time = stream.send.commit(now, size, is_read_full, stream.is_flow());
+        let is_sparse = WritePacer::is_sparse(idle_time);
         // Optimistic data follows its `Open`, and uses no paced lane before the service has accepted.
         let Some(session_key) = stream.session.filter(|_| stream.phase == Phase::Open) else {
             stream.send.try_assign_interactive(if has_paced_backlog { 0 } else { size });
@@ -130,6 +140,10 @@ impl Engine {
         };
         let session = &mut self.sessions[session_key];
         let budget = &mut session.interactive_allowance;
+        // A stream's first write is a request or a reply.
+        if stream.send.end() > size as u64 {
+            stream.typing.record_write(now, idle_time, (size, stream.send.unsent()), &mut budget.typing);
+        }
         if has_paced_backlog && size <= KEYSTROKE_SIZE && !is_read_full {
             budget.overflow_indexes.insert(stream.id.index);
         }

@@ -19,6 +19,7 @@ mod suspicion;
 mod throughput;
 mod timers;
 mod transmit;
+pub(super) mod typing;
 mod window;
 mod write_pacer;
 

@@ -17,6 +17,7 @@ use super::{
     memory::{DORMANT_WINDOW, Holding, INITIAL_WINDOW, MIN_WINDOW},
     receive_half::ReceiveHalf,
     send_half::SendHalf,
+    session::typing::TypingState,
 };
 use crate::{
     Instant, TokenBucket,
@@ -107,6 +108,7 @@ pub(crate) struct Stream {
     /// Interactive output waits for the rest of a turn of bulk data.
     held_until: Option<Instant>,
     pub(super) interactive_allowance: TokenBucket,
+    pub(super) typing: TypingState,
     /// The `confirmed` of the last `Ack`.
     acknowledged: u64,
     /// The end of the latest data that arrived on the interactive lane.
@@ -280,6 +282,7 @@ impl Engine {
             is_path_saturated: false,
             held_until: None,
             interactive_allowance: TokenBucket::new(INTERACTIVE_RATE, INTERACTIVE_BURST as f64),
+            typing: TypingState::default(),
             acknowledged: 0,
             interactive_received_end: 0,
             is_queued: Default::default(),

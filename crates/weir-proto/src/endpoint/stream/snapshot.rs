@@ -43,6 +43,7 @@ impl Stream {
             is_path_saturated: _,
             held_until: _,
             interactive_allowance: _,
+            typing: _,
             is_queued: _,
             is_ready_queued: _,
             is_read_blocked: _,
