@@ -1,17 +1,43 @@
 # packet-collapse: a network whose hosts are limited by packets stays overloaded
 
-Status: open
+Status: open, fixed in part
 
 **Found by** a model, in [three runs at full size](../time-use.md#with-each-stall-measured) and [two at a fifth](../beyond-target.md).
 
 **How it shows.** Once the relays' hosts carry all the packets that they can, queues of 1 to 30 s form in front of them. Goodput falls below what the same hosts carried just before,
 streams are interrupted by the million, and reports come late. It lasts as long as the load. No byte is wrong.
 
-**Cause, as far as it was measured.** The response to the queue is more work. Clients build five times as many circuits, their CPU time and the relays' doubles or triples, and a packet carries fewer bytes.
-The relays' threads stay below the load at which they refuse work, because the queue is in front of the host. Which rule starts the builds has not been traced.
+**Cause.** The response to the queue is more work. The relays' threads stay below the load at which they mark cells or refuse work, because the queue is in front of the host.
+The counters of the collapsed run show what starts the builds. In its first 16 s, degraded relays asked 16,000 to 19,000 circuits a second to leave, for relays that had the same queue a moment later.
+Then links between relays closed after 3.5 s of silence, 18,000 times in the run and with 1.9 million circuits.
 
-**Tried.** Deferred reports and confirmed competition lowered the interruptions by a third and the sockets' memory by 30%, in one pair of runs. The collapse remained.
+`scenarios/packet-limit.toml` shows the same in the simulator, whose ports can now limit packets. At its peak, 5,900 of 10,900 records a second are interactive cells, 2.5 times the keystrokes' own,
+and 1,900 are heartbeats. Both pass outside the links' rate control.
 
-**Not tried.** A budget for builds that follows the queue on all of a client's links, and refusing opens on that evidence.
+**Fix, in part.** A relay whose nearest links have a standing delay of 100 ms marks its cells as overloaded, unless it can send its circuits elsewhere. It does that only if half of its region's
+other relays have room. The mark already stops hedges, copies, bypasses and reviews, and throttles opens.
 
-**Test.** `scenarios/beyond-target.toml` misses its limits, and needs 26 hosts. No test in CI shows it: the lab and the simulator limit bytes, and not packets.
+Two seeds each, three for the first two rows, at the peak of 35 s. Each row is one change to the first, unless it says otherwise.
+
+| Option | Hops built | Interruptions | Goodput of the run, Mbit/s | Longest port queue, s | Failed opens |
+|---|---|---|---|---|---|
+| Before | 4,448 to 6,145 | 1,678 to 2,961 | 4.0 to 4.1 | 1.1 | 9 to 23 |
+| Failed: a silent link between relays stays for 20 s | 3,457 to 4,012 | 4,765 to 5,160 | 0.8 to 1.1 | 5.0 to 6.5 | 1,707 to 2,312 |
+| No relay asks a circuit to leave | 5,790, 7,823 | 3,241, 3,722 | 3.7, 3.8 | 1.2, 1.3 | 14, 3 |
+| Marks at any standing delay. Not kept: a relay that alone is slow would hold its sessions | 1,718, 2,171 | 307, 826 | 4.9, 4.7 | 1.0 | 0, 2 |
+| Failed: those marks, and the 20 s | 2,824, 3,685 | 5,378, 5,747 | 1.1, 1.0 | 4.6, 5.2 | 1,469, 2,166 |
+| Marks unless any relay of the region has room | 2,971, 2,654 | 1,057, 1,494 | 5.0, 4.8 | 1.2 | 1, 5 |
+| **Marks unless half of them have room** | 2,577, 2,197 | 1,061, 920 | 5.2, 5.0 | 1.5, 1.1 | 7, 2 |
+| Failed: that, and room means a jitter below 100 ms | 3,371, 2,925 | 1,598, 1,448 | 5.1, 4.5 | 1.3 | 7, 17 |
+| Not kept: the chosen marks, and no link competes or raises its base delay | 1,917, 2,051 | 564, 448 | 3.9, 4.0 | 1.1, 1.0 | 0 |
+
+With [demoted-keystrokes](demoted-keystrokes.md) fixed too, six seeds built 1,518 to 4,080 hops and had 248 to 1,911 interruptions, so the seeds vary by more than the last rows do.
+
+**Wrong guess: closing silent links is the amplifier.** It also discards their queues. A link that stays is silent again in each round trip, and each time sends a notice on every circuit and
+keepalives on all bulk connections of the relay. Those grew to 4,000 packets a second, and the queues to 12 s. So links between relays still close at their report deadline.
+
+**What remains.** The queue still stands at 0.3 to 1 s for each port, and a keystroke takes 4 s at the median. A relay's links share no controller, so each keeps its minimum rate and takes the
+others' queue for TCP's. The last row lowers the later keystroke p99 from 4 to 1.6 s, but a relay beside real TCP flows would starve. Opens are hardly refused here, since a connector
+admits at least 100 a second.
+
+**Test.** `packet_limit::the_response_to_full_hosts_adds_little_load_and_strands_no_keystrokes` in `weir-sim` bounds the builds, and the interruptions that remain.

@@ -17,6 +17,7 @@ mod integrity;
 mod lanes;
 mod limits;
 mod memory;
+mod packet_limit;
 mod paths;
 mod rate_control;
 mod recovery;
