@@ -29,10 +29,18 @@ The network refuses work and has no interruption once the crowd has left, but it
 
 At five times the load, the next resources were the CPUs of one site's host, its connectors' descriptors, and then their local ports.
 
+## On e816555c
+
+One run each, on other hosts than above. Steal was 16 and 35% at the medians.
+
+- **`five-times`.** No stream was evicted, but the generator gave up 6,494 that had stalled. One upgrade on a host with full CPUs failed safely, as "did not answer in time".
+  The runner then lost that host's records, so the run's history check is void.
+- **`crash`.** A relay with 27,510 circuits was killed. No stream was lost. At p99 they were reported after 1.3 s and resumed after 2.8 s, and the checker counted 727 reports as one-sided.
+  The 75,000 idle streams took some connectors to their limits, with 423,000 opens refused as `busy`. All connectors were then upgraded. Eight resumed in 2 to 3 s on average.
+  Two with about 16,000 streams lost their links 5 s later and took 12 s.
+
 ## Not traced
 
-- Over 1% of the keystroke streams stayed minutes behind until the transfers had ended. They are probably those of the busiest clients: a stream with a backlog gets an equal share among
-  thousands, which can be below its typing rate. With a site's 20 Mbit/s on one machine, they recovered within 5 s.
 - Six streams stayed parked at a connector after their clients had finished.
 - At twice the load, one link between two relays closed with 3,362 circuits, as a failed connection. Plain TCP between those hosts took under 1 s.
 
@@ -40,3 +48,12 @@ At five times the load, the next resources were the CPUs of one site's host, its
 
 The checker found two false confirmed offsets. A connector without free ports had reused one while its first stream was still draining, and the checker joined that stream's
 later events to the second. It now joins them by the client's id, and the same records have none.
+
+## The keystrokes that stayed behind
+
+Over 1% of the keystroke streams stayed minutes behind until the transfers had ended. The simulator shows [one cause](bugs/demoted-keystrokes.md).
+
+## Do the marks help on real hosts?
+
+The [marks for a queue in front of a relay's host](bugs/packet-collapse.md) were chosen in the simulator, which has no CPUs. Only separate hosts have both limits. So be403150 and
+the code with the marks run `five-times` in turn on the same 26 hosts.

@@ -135,7 +135,7 @@ One of them also had all 1,690 failed opens, and 1,119 of the 1,141 one-sided re
 **Wrong guess: the hypervisor stops hosts.** No CPU stalled for over 0.8 s. The interruptions are queues in the tunnels between a client host and a relay's, and Weir's own traffic fills them.
 
 **Failed: 30,000 circuits by draining five of a region's eleven relays.** The relay that was then killed had 14,000, since the planner spread the others' circuits over all regions.
-No relay had over 23,317. `beyond-target.toml` has a variant for that crash, which has not been run.
+No relay had over 23,317. [A fifth of the size](beyond-target.md#on-e816555c) reached 27,510.
 
 ### The second run (7cface3d) collapsed
 

@@ -21,7 +21,7 @@ In the overload's records, a connector had at most 1.6 parked streams for each r
 
 **Cost.** While about as many streams return as are parked, an absent client's streams can keep new ones out for 30 s instead of 4.5.
 
-**What cannot be fixed.** A client that is silent for over 30 s, or alone, looks like one that sleeps. It loses its streams to new ones at a limit. The overload has not been run again on a cluster.
+**What cannot be fixed.** A client that is silent for over 30 s, or alone, looks like one that sleeps. It loses its streams to new ones at a limit. [Run again](../beyond-target.md#on-e816555c), the overload evicted no stream.
 
 **Tests.** `failure::parking::new_streams_evict_no_client_of_a_congested_network_but_one_that_stays_away` and `a_few_returns_keep_no_new_stream_out_for_an_absent_client` in the simulator, and
 `only_a_services_own_returns_spare_its_sessions_at_its_limit` in `weir-proto`.

@@ -57,6 +57,7 @@ struct Observer {
 
 /// The start of a fault, or a part of its end.
 #[derive(Clone, Copy)]
+#[expect(clippy::large_enum_variant, reason = "a scenario has few changes")]
 enum Change<'a> {
     Begin(&'a String, &'a Fault),
     Recover(HostId),
