@@ -1,7 +1,5 @@
 # Acknowledgements on a narrow uplink
 
-**The code is not in the product.** It is in the history, up to the commit before "Withdraw the access link's changes until they are verified". [Why it was withdrawn](lossy-long-links.md#withdrawn).
-
 **Decision: on a long path a transfer sends four packets in a row on each connection, and a link counts the queue of its own
 acknowledgements as queueing delay.** It finds out by one pause whether a reverse queue is its own.
 

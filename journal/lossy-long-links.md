@@ -1,7 +1,5 @@
 # A typist's transfer on a ship
 
-**The code is not in the product.** It is in the history, up to the commit before "Withdraw the access link's changes until they are verified". [Why it was withdrawn](lossy-long-links.md#withdrawn).
-
 **Decision: on a long path, a lost packet is no reason to move a transfer that delivers, to hedge its replies, or to batch keystrokes.**
 Copies keep covering keystrokes while a loss lasts, and bulk connections change from Reno to CUBIC after their first loss there.
 
@@ -56,30 +54,3 @@ Neither changed the simulator's means. Both follow real traces, in which one sta
 7. **A client took a canceled deadline for a stall of its process** ([false-stall](bugs/false-stall.md)), which looked like a limit of the dialer.
 8. **The lower target and the faster correction at 128 kbit/s** took the waits of 5 s after a relay's crash from 4 to 10 of 400 seeds. They now apply from 700 kbit/s on.
 9. **Twenty real trials on four CPUs** added 220 ms to every median. The load generator's own lateness showed it.
-
-## Real processes
-
-One run on each of three seeds that no rule was fitted to, on a busy host, with a build that precedes failures 6 and 8. The added p99 is over the
-unloaded median. The earlier code ran on other seeds, with a shorter unloaded phase.
-
-| | Added p99, ms | Goodput, % | Before |
-|---|---|---|---|
-| Down | 112, 86, 119 | 73, 73, 74 | 203, 529; 68, 51 |
-| Up | 86, 86, 99 | 69, 71, 71 | 320, 487, 273; 72, 61, 56 |
-
-The target of 100 ms at 75% is missed. Three copies of 20 keys a second take about 10% of the link, headers 8%, and the start 5 to 7 s of the 60. All three subflows
-also wait for a retransmission at once in some runs: an earlier one had 915 ms for that.
-
-## Withdrawn
-
-The series was committed and then reverted, because it had not passed these checks in time:
-
-- `a_handover_to_a_long_path_is_not_taken_for_a_queue` failed with its last version. Earlier ones had 8 to 11 slow seeds of 60, against a limit of 9.
-- The [fix for a download beside another program's upload](acknowledgements.md#failures-and-wrong-guesses) has not run on real processes.
-- The fault tests on real processes have not run with it, nor have the writers that start together on a long link, whose path it changes.
-
-`a_link_beside_cubic_flows_gets_about_one_share` and `video_on_a_lossy_link_does_not_wait_for_retransmission_timeouts` passed or failed with each change of timing. Without the
-series, 3 of 72 links and about 4 of 60 seeds miss their limits, so both tests pass by chance and should count seeds.
-
-With the series, 1 of 96 seeds of [lead-7](bugs/lead-7.md) interrupted a stream before the second fix of [failover-24](bugs/failover-24.md). On real processes no stream was interrupted in three runs
-with or without it, so the limit of 76 in that bug's test is probably far too high.

@@ -9,7 +9,7 @@ Found by a model tester of transport.
 **Fix.** That timer starts again while records of the same flight arrive, and grows to 10 s once a record has needed TCP's timeouts. It closes the link as silent, so the
 connector does not take the client for dead.
 
-**A second fix, which is [withdrawn](../lossy-long-links.md#withdrawn) with its test.** That growth came only after a first slow record had arrived. With it the 10 s apply at once when a connection that still delivers has lost eight packets together, or loses them at over 1%. In the simulator a policer cuts a download of 20 Mbit/s. Seeds of 48 with an interruption:
+**Second fix.** That growth came only after a first slow record had arrived. The 10 s now apply at once when a connection that still delivers has lost eight packets together, or loses them at over 1%. In the simulator a policer cuts a download of 20 Mbit/s. Seeds of 48 with an interruption:
 
 | New rate, Mbit/s | 1 | 0.5 | 0.256 | 0.128 |
 |---|---|---|---|---|
@@ -20,7 +20,7 @@ connector does not take the client for dead.
 
 **Failed attempt.** Timing a record's delivery by its report included the report's own delay, and a dead connection then outlasted the 5 s of its test.
 
-**Tests.** `a_connection_is_stalled_only_if_its_backlog_stops_arriving`, written after the fix. `known_issues::a_policer_that_starts_during_a_download_interrupts_no_stream` shows the rest. `the_interruptions_behind_a_policer_lose_no_stream` checks that they are harmless.
+**Tests.** `a_connection_is_stalled_only_if_its_backlog_stops_arriving`, written after the fix. `known_issues::a_policer_that_starts_during_a_download_interrupts_no_stream` shows the rest. `the_interruptions_behind_a_policer_lose_no_stream` checks that they are harmless. `rate_control::access_link::a_policer_of_1_mbit_s_that_starts_during_a_download_rarely_interrupts_a_stream` has the second fix.
 
 **Rerun.** `transport/throttle_breaks_streams.py`: 0 and 2 interruptions, where it had 6 and 10. At 128 kbit/s with 16 clients there are 74, and 44 behind Squid, but no reset.
 

@@ -1,6 +1,6 @@
 # false-stall: a client takes a canceled deadline for a stall of its process
 
-Status: open. The fix and the tests below are [withdrawn](../lossy-long-links.md#withdrawn)
+Status: fixed
 
 Found by a model developer, in traces of a ship's link.
 

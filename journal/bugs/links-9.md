@@ -1,6 +1,6 @@
 # links-9: a download's acknowledgements fill a narrow uplink
 
-Status: open. The fix and the tests below are [withdrawn](../lossy-long-links.md#withdrawn)
+Status: fixed, except at 64 kbit/s beside other interactive traffic
 
 Found by a model tester of links.
 

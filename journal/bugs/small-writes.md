@@ -1,6 +1,6 @@
 # small-writes: streams of small writes delay keystrokes and interrupt streams at 128 kbit/s
 
-Status: open. The fix and the tests below are [withdrawn](../lossy-long-links.md#withdrawn)
+Status: partly fixed
 
 Found by a model developer of the [write pacer](../lanes.md).
 

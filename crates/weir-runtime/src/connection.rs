@@ -53,6 +53,8 @@ pub(crate) struct ConnectionIo {
     unsent_limit: usize,
     /// The kernel may hold more than a heartbeat for this socket.
     was_busy: bool,
+    has_tried_bbr: bool,
+    has_tried_cubic: bool,
     /// The kernel's totals at the last call of `take_segment_counts`.
     segment_counts: platform::SegmentCounts,
     /// `Some` on the side that dialed.
@@ -97,6 +99,8 @@ impl ConnectionIo {
             has_retransmission_limit: false,
             unsent_limit: platform::UNSENT_LIMIT,
             was_busy: false,
+            has_tried_bbr: false,
+            has_tried_cubic: false,
             segment_counts: Default::default(),
             dialed_route: None,
             carried_size: 0,
@@ -284,10 +288,18 @@ impl ConnectionIo {
         (counts.sent.wrapping_sub(earlier.sent), counts.lost.wrapping_sub(earlier.lost) as i32)
     }
 
-    pub fn get_kernel_state(&self) -> Option<KernelState> {
+    /// Also replaces Reno, by BBR if `prefers_bbr` and by CUBIC if the state prefers that.
+    pub fn get_kernel_state(&mut self, prefers_bbr: bool) -> Option<KernelState> {
         let platform::SendState { window_bytes, rtt, is_in_slow_start, lost_count } =
             platform::get_send_state(&self.socket).ok()?;
-        Some(KernelState { window_bytes, rtt, is_in_slow_start, lost_count })
+        let state = KernelState { window_bytes, rtt, is_in_slow_start, lost_count };
+        if prefers_bbr && !std::mem::replace(&mut self.has_tried_bbr, true) {
+            platform::prefer_congestion_control(&self.socket, "bbr");
+        }
+        if state.prefers_cubic() && !std::mem::replace(&mut self.has_tried_cubic, true) {
+            platform::prefer_congestion_control(&self.socket, "cubic");
+        }
+        Some(state)
     }
 
     /// Returns the kernel memory of the bytes that are unsent or unacknowledged. Only Linux reports it.

@@ -247,8 +247,9 @@ impl LinkDriver {
             return Err(io::ErrorKind::OutOfMemory.into());
         }
         let socket = socket.attach()?;
-        if let Some(name) = select_congestion_control(token.1) {
-            platform::prefer_congestion_control(&socket, name);
+        // After a loss, Reno's window would stay below one round trip of keystrokes for many round trips.
+        if token.1 == Connection::Interactive {
+            platform::prefer_congestion_control(&socket, "cubic");
         }
         let io = ConnectionIo::new(socket, records, received, self.ready.create_waker(token), self.thread_index);
         if !self.reserve_buffers(io.get_buffer_cost(), BufferPriority::Neighbor) {
@@ -533,7 +534,11 @@ impl LinkDriver {
             match action {
                 Action::Transmit(link) => {
                     let now = self.round_started_at;
-                    let get_state = |connection| self.get_io((link, connection))?.get_kernel_state();
+                    let prefers_bbr = node.links().get(link).is_some_and(Link::prefers_bbr);
+                    let get_state = |connection| {
+                        let may_have_bbr = matches!(connection, Connection::Bulk(RENO_CONNECTION_COUNT..));
+                        self.get_io((link, connection))?.get_kernel_state(prefers_bbr && may_have_bbr)
+                    };
                     node.links().update_kernel_states(now, link, get_state);
                     let token = (link, Connection::Interactive);
                     match (node.links().get(link).map(Link::get_output_urgency), classify_connection(node, token)) {
@@ -743,16 +748,6 @@ fn get_buffer_priority(node: &mut impl Node, token: Token) -> BufferPriority {
     match classify_connection(node, token) {
         TrafficClass::Client => BufferPriority::Client,
         TrafficClass::Urgent | TrafficClass::Shared => BufferPriority::Neighbor,
-    }
-}
-
-/// Neither choice is needed, and neither changes afterwards. `journal/bulk-connection.md` has what they gain.
-fn select_congestion_control(connection: Connection) -> Option<&'static str> {
-    match connection {
-        // After a loss, Reno's window would stay below one round trip of keystrokes for many round trips.
-        Connection::Interactive => Some("cubic"),
-        Connection::Bulk(..RENO_CONNECTION_COUNT) => None,
-        Connection::Bulk(_) => Some("bbr"),
     }
 }
 

@@ -176,6 +176,7 @@ impl Simulation {
         let algorithm = match connection {
             Connection::Interactive => TcpAlgorithm::Cubic,
             Connection::Bulk(RENO_CONNECTION_COUNT..) if self.topology.has_linux_kernels => TcpAlgorithm::LossTolerant,
+            Connection::Bulk(_) if self.topology.has_linux_kernels => TcpAlgorithm::RenoThenCubic,
             Connection::Bulk(_) => TcpAlgorithm::Reno,
         };
         let socket = self.network.create_connection(&self.topology, dialer, relay, algorithm);

@@ -39,9 +39,12 @@ impl Client {
         intervals.into_iter().for_each(|(id, interval)| self.network.set_heartbeat(now, id, interval));
     }
 
-    /// Only idle sessions count: a handshake would delay data that is on its way, and a transfer dials for itself.
+    /// Only idle sessions count: a handshake would delay data that is on its way, and a transfer dials for itself. On a
+    /// lossy link a typist counts too, whose keystrokes would wait behind the losses of a transfer's start.
     fn prepare_bulk_connections(&mut self) {
-        let sessions = self.engine.sessions.values().filter(|it| !it.has_undelivered_data());
+        let sessions = self.engine.sessions.values();
+        let sessions = sessions
+            .filter(|it| !it.has_undelivered_data() || (it.routing.has_spaced_copies() && !it.has_paced_data()));
         for subflow in sessions.filter_map(|it| it.preferred()) {
             self.network.links.prepare_bulk_connection(self.circuits[subflow.circuit].link);
         }

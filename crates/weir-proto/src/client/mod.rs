@@ -382,7 +382,10 @@ impl Node for Client {
 
     fn poll_transmit(&mut self, now: Instant, link: LinkId, connection: Connection, buffer: &mut [u8]) -> usize {
         self.engine.flush_wakes(&mut self.network.links);
-        self.network.links.poll_transmit(now, link, connection, buffer, &mut self.engine)
+        let size = self.network.links.poll_transmit(now, link, connection, buffer, &mut self.engine);
+        // A write can cancel the deadline, and its time would then pass without a stall.
+        self.due_at = self.due_at.max(self.get_timer_deadline());
+        size
     }
 
     fn handle_incoming(

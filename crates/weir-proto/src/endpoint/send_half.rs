@@ -39,6 +39,8 @@ pub(crate) struct SendHalf {
     is_held: bool,
     /// When the application last wrote, or `NEVER` if it had more than the stream could take.
     written_at: Instant,
+    /// The writes since the last one that was sparse.
+    pub dense_write_count: u8,
     /// The offset of the latest return to a lane of higher priority, and the number of returns since the latest was last
     /// confirmed.
     lane_return_offset: u64,
@@ -299,6 +301,7 @@ impl SendHalf {
             short_end: _,
             is_held: _,
             written_at: _,
+            dense_write_count: _,
             lane_return_offset: _,
             lane_return_count: _,
         } = self;

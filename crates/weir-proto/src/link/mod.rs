@@ -313,6 +313,7 @@ impl<T: Copy> Link<T> {
         options: LinkOptions,
         memory: &GossipMemory,
     ) -> Self {
+        let is_peer_endpoint = peer.role != Role::Relay;
         let (is_dialer, is_client_link) = (dial.is_some(), peer.role == Role::Client);
         Self {
             id,
@@ -342,7 +343,7 @@ impl<T: Copy> Link<T> {
             has_unblocked_lane: false,
             deferral: Deferral::default(),
             bulk_limit: BulkLimit::None,
-            bulk: BulkTransport::new(options.tuning.pacing),
+            bulk: BulkTransport::new(options.tuning.pacing, is_peer_endpoint),
             segment_loss: SegmentLoss::default(),
             liveness: Liveness::new(now, options.heartbeat_interval, is_client_link),
             peer_heartbeat_interval: Duration::ZERO,
@@ -427,6 +428,11 @@ impl<T: Copy> Link<T> {
 
     pub fn get_estimate(&self, now: Instant) -> LinkEstimate {
         self.bulk.get_estimate(now)
+    }
+
+    /// Whether the connections beyond `RENO_CONNECTION_COUNT` should have BBR.
+    pub fn prefers_bbr(&self) -> bool {
+        self.bulk.prefers_bbr()
     }
 
     pub fn has_bulk_connection(&self) -> bool {

@@ -150,6 +150,13 @@ pub struct Routing {
     pub relays: Vec<Name>,
 }
 
+impl Routing {
+    /// Whether even the first copy is delayed, which the client asks for once every subflow has lost packets.
+    pub(crate) fn has_spaced_copies(&self) -> bool {
+        self.copy_delays_ms.first().is_some_and(|&delay| delay > 0)
+    }
+}
+
 /// The sender has reported the loss of a subflow for the streams with an index below `stream_limit`.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Break {

@@ -26,6 +26,8 @@ const CUBIC_DECREASE: f64 = 0.7;
 pub enum TcpAlgorithm {
     Reno,
     Cubic,
+    /// Reno, which the driver replaces by CUBIC after a loss on a long path.
+    RenoThenCubic,
     /// Stands for BBR, without its pacing and its probes of the RTT: only a timeout reduces the window.
     LossTolerant,
 }
@@ -218,9 +220,12 @@ impl Sender {
         }
         let is_yielding = self.window < self.cubic_epoch.1;
         self.cubic_epoch = (now, self.window * if is_yielding { (1.0 + CUBIC_DECREASE) / 2.0 } else { 1.0 });
-        let factor = if self.algorithm == TcpAlgorithm::Reno { 0.5 } else { CUBIC_DECREASE };
+        let factor = if self.algorithm == TcpAlgorithm::Cubic { CUBIC_DECREASE } else { 0.5 };
         self.threshold = (self.window * factor).max(MIN_WINDOW);
         self.window = self.threshold;
+        if self.algorithm == TcpAlgorithm::RenoThenCubic && self.get_state().prefers_cubic() {
+            (self.algorithm, self.cubic_epoch.1) = (TcpAlgorithm::Cubic, self.window);
+        }
     }
 
     fn grow_window(&mut self, now: Instant, packet_count: f64) {
@@ -229,7 +234,7 @@ impl Sender {
             self.window = (self.window + packet_count).min(self.threshold).min(self.window.max(2.0 * peak_count));
         } else if peak_count >= self.window.floor() {
             let increase_per_rtt = match self.algorithm {
-                TcpAlgorithm::Reno | TcpAlgorithm::LossTolerant => 1.0,
+                TcpAlgorithm::Reno | TcpAlgorithm::RenoThenCubic | TcpAlgorithm::LossTolerant => 1.0,
                 TcpAlgorithm::Cubic => {
                     let (start, plateau) = self.cubic_epoch;
                     let plateau_time = ((plateau - self.threshold).max(0.0) / CUBIC_SCALE).cbrt();

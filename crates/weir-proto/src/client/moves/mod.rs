@@ -222,6 +222,8 @@ impl Client {
             margin: self.network.jitter.margin(),
             is_interrupted: session.outage().is_some(),
             has_undelivered_data: session.has_undelivered_data(),
+            bulk_delivered_at: session.throughput.get_bulk_progress_time(now, session.rtt()),
+            is_transfer_steady: session.throughput.is_near_peak(),
             has_good_transfer: session.throughput.is_transfer_healthy(now, session.rtt())
                 && !shedding_relay.is_some_and(|relay| self.may_limit_rate(relay)),
         };

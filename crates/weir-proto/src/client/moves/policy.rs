@@ -43,6 +43,8 @@ const SPACED_COPY_DELAYS_MS: [u8; 2] = [20, 55];
 const MAX_MASKED_COUNT: u8 = 4;
 /// A move costs a transfer about ten round trips of slow start, which is seconds from this RTT on.
 const LONG_RTT: Duration = Duration::from_millis(400);
+/// A transfer's acknowledgements double the preferred subflow's packets, and so its share of the access link's losses.
+const TRANSFER_MASKED_FACTOR: u8 = 3;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum MoveReason {
@@ -71,6 +73,18 @@ pub(super) struct Circumstances {
     pub has_undelivered_data: bool,
     /// A healthy transfer runs, and no relay that limits its rate has asked it to leave.
     pub has_good_transfer: bool,
+    /// When a running transfer, which only the preferred subflow carries, last delivered bytes.
+    pub bulk_delivered_at: Option<Instant>,
+    /// That transfer's rate is near its peak, which a relay that has started to lose packets would not allow.
+    pub is_transfer_steady: bool,
+}
+
+impl Circumstances {
+    /// Returns `bulk_delivered_at` if a move would cost that transfer seconds. Its progress shows that `preferred` works,
+    /// so a late reply is then a lost packet, which a hedge or a copy has already replaced.
+    fn get_costly_progress_time(&self, preferred: &Condition<'_>, is_loss_shared: bool) -> Option<Instant> {
+        self.bulk_delivered_at.filter(|_| preferred.rtt >= LONG_RTT && (self.is_transfer_steady || is_loss_shared))
+    }
 }
 
 /// The evidence against the preferred subflow.
@@ -198,8 +212,11 @@ impl MovePolicy {
         alternatives: &[Condition<'_>],
         context: Circumstances,
     ) -> Option<Decision> {
+        let factor = context
+            .get_costly_progress_time(preferred, self.shared_loss.is_running(now))
+            .map_or(1, |_| TRANSFER_MASKED_FACTOR);
         let is_lossless = |it: &&Condition<'_>| {
-            it.history.masked_count >= MAX_MASKED_COUNT << u8::from(it.history.loss.is_running(now))
+            it.history.masked_count >= (factor * MAX_MASKED_COUNT) << u8::from(it.history.loss.is_running(now))
                 && !it.is_suspect()
                 && !is_clearly_lower(preferred.rtt, it.rtt)
         };
@@ -232,11 +249,14 @@ impl MovePolicy {
         let is_queued = next.is_queued;
         let wait =
             if is_queued { SHARED_QUEUE_DAMPING * MAX_WAIT } else { (timeout * self.get_damping(now)).min(MAX_WAIT) };
-        let move_at = since + wait.max(timeout);
+        let progress_at = context.get_costly_progress_time(preferred, self.shared_loss.is_running(now));
+        let move_at = progress_at.map_or(since, |time| since.max(time + preferred.rtt)) + wait.max(timeout);
         // Each suspicion of an intermittent subflow may end before `move_at`.
-        let is_intermittent = preferred.is_intermittent() && preferred.overdue_time > 2 * next.overdue_time;
-        let is_outperformed =
-            (is_intermittent || next.built_at >= since + MIN_BYPASS_DELAY) && !next.is_degraded() && !is_queued;
+        let is_intermittent =
+            progress_at.is_none() && preferred.is_intermittent() && preferred.overdue_time > 2 * next.overdue_time;
+        let is_outperformed = (is_intermittent || (progress_at.is_none() && next.built_at >= since + MIN_BYPASS_DELAY))
+            && !next.is_degraded()
+            && !is_queued;
         if now < move_at && !preferred.is_reported && !is_outperformed {
             Decision::StayUntil(move_at)
         } else if next.answered_at >= since {

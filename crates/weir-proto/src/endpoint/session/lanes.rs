@@ -32,10 +32,13 @@ const MIN_WRITE_COST: usize = CELL_SIZE / 2;
 const KEYSTROKE_SIZE: usize = CELL_SIZE;
 /// A larger backlog fills its cells without waiting for a batch.
 const MAX_HELD_SIZE: usize = 4 * CELL_SIZE;
-/// The write pacer needs two RTTs to start. From this RTT in seconds on, streams that write in turn take a paced lane
-/// meanwhile, once this many messages are unanswered. Those fill about one initial window.
-const LONG_RTT: f64 = 0.25;
+/// The write pacer needs two RTTs to start. Streams that write in turn start it once this many messages are unanswered,
+/// which fill about one initial window. Below `LONG_RTT` the oldest must also be `REPLY_MARGIN` late. Both are in seconds.
 const MAX_UNPACED_COUNT: usize = 32;
+const LONG_RTT: f64 = 0.25;
+const REPLY_MARGIN: f64 = 0.04;
+/// Fewer writes in quick succession can be keystrokes that a delay has bunched.
+const MIN_DENSE_WRITE_COUNT: u8 = 4;
 /// The usual size of a `Data` signal without its bytes.
 const DATA_HEADER_SIZE: usize = 8;
 
@@ -51,7 +54,7 @@ pub(super) struct InteractiveBudget {
     /// The indexes of streams whose small writes have had to take a paced lane, and the index whose turn is next.
     pub overflow_indexes: BTreeSet<u64>,
     next_overflow_index: u64,
-    /// The stream that last wrote while the pacer was idle.
+    /// The stream that last wrote.
     last_writer_index: u64,
 }
 
@@ -69,6 +72,12 @@ impl Default for InteractiveBudget {
             next_overflow_index,
             last_writer_index,
         }
+    }
+}
+
+impl Stream {
+    fn is_writing_densely(&self) -> bool {
+        self.send.dense_write_count >= MIN_DENSE_WRITE_COUNT
     }
 }
 
@@ -100,10 +109,13 @@ impl Session {
         0
     }
 
-    /// Whether so many messages are in flight on a long path that a kernel's initial window would hold them for seconds.
-    fn is_crowded(&self) -> bool {
-        let is_long = self.interactive_allowance.pacer.get_base_rtt().is_some_and(|rtt| rtt > LONG_RTT);
-        is_long && self.preferred().is_some_and(|subflow| subflow.count_unanswered() >= MAX_UNPACED_COUNT)
+    /// Whether so many messages are in flight that a slow link or a kernel's initial window would hold them for seconds.
+    fn is_crowded(&self, now: Instant) -> bool {
+        let (Some(rtt), Some(subflow)) = (self.interactive_allowance.pacer.get_base_rtt(), self.preferred()) else {
+            return false;
+        };
+        subflow.count_unanswered() >= MAX_UNPACED_COUNT
+            && (rtt > LONG_RTT || subflow.get_unanswered_age(now).as_secs_f64() > rtt + REPLY_MARGIN)
     }
 
     /// Called when the link pulls the stream's interactive bytes. Those beyond the window take a paced lane.
@@ -114,7 +126,9 @@ impl Session {
         let size: usize = stream.send.get_pending_data(Lane::Interactive).1.iter().map(|part| part.len()).sum();
         let rtt = self.interactive_allowance.pacer.get_base_rtt().unwrap_or(self.rtt().as_secs_f64());
         let window_size = MIN_WINDOW_SIZE.max((WINDOW_RATE * rtt) as usize);
-        if size > KEYSTROKE_SIZE && self.channels[INTERACTIVE].sender.retained() >= window_size {
+        // Such a stream needs another round trip anyway, and a kernel's window after a loss has no room for its data.
+        let is_transfer_start = stream.send.is_at_limit() && !self.routing.copy_delays_ms.is_empty();
+        if size > KEYSTROKE_SIZE && (self.channels[INTERACTIVE].sender.retained() >= window_size || is_transfer_start) {
             stream.send.assign_paced();
         }
     }
@@ -133,6 +147,7 @@ impl Engine {
         let (was_held, has_paced_backlog) = (stream.send.is_held(), stream.send.has_paced_backlog());
         let idle_time = stream.send.commit(now, size, is_read_full, stream.is_flow());
         let is_sparse = WritePacer::is_sparse(idle_time);
+        stream.send.dense_write_count = if is_sparse { 0 } else { stream.send.dense_write_count.saturating_add(1) };
         // Optimistic data follows its `Open`, and uses no paced lane before the service has accepted.
         let Some(session_key) = stream.session.filter(|_| stream.phase == Phase::Open) else {
             stream.send.try_assign_interactive(if has_paced_backlog { 0 } else { size });
@@ -148,10 +163,14 @@ impl Engine {
             budget.overflow_indexes.insert(stream.id.index);
         }
         let size = stream.send.count_unassigned_bytes();
+        let is_alone = std::mem::replace(&mut budget.last_writer_index, stream.id.index) == stream.id.index;
+        let is_crowded = !is_alone && !is_sparse && !was_held && session.is_crowded(now);
+        let budget = &mut session.interactive_allowance;
+        if is_crowded {
+            budget.pacer.saturate();
+        }
         if has_paced_backlog || !budget.pacer.is_active() || size > MAX_HELD_SIZE {
-            let is_alone = std::mem::replace(&mut budget.last_writer_index, stream.id.index) == stream.id.index;
-            let is_limited = budget.pacer.is_active() || (!is_alone && session.is_crowded());
-            let is_allowed = !has_paced_backlog && (is_sparse || !is_limited);
+            let is_allowed = !has_paced_backlog && (is_sparse || !budget.pacer.is_active());
             session.assign_backlog(now, stream, is_allowed);
             return;
         }
@@ -190,21 +209,24 @@ impl Engine {
         }
     }
 
-    /// Adds the held backlogs to a batch of `size` bytes, the smallest first. The others take a paced lane.
+    /// Adds the held backlogs to a batch of `size` bytes, the smallest first. The others take a paced lane, and so
+    /// do all but keystrokes in an overload, since only the link's controller keeps a slow link's queue short.
     pub(super) fn release_batch(&mut self, now: Instant, key: SessionKey, mut size: usize) {
         let session = &mut self.sessions[key];
         let mut keys = std::mem::take(&mut session.interactive_allowance.held_streams);
         let (streams, is_joining) = (&mut self.streams, !session.interactive_queue.is_empty());
         keys.retain(|&key| streams.get_mut(key).is_some_and(|it| it.send.release_backlog() && it.is_live()));
-        keys.sort_by_key(|&key| streams[key].send.count_unassigned_bytes());
+        keys.sort_by_key(|&key| (streams[key].is_writing_densely(), streams[key].send.count_unassigned_bytes()));
         let get_size = |stream: &Stream| stream.send.count_unassigned_bytes() + DATA_HEADER_SIZE;
-        let has_room_for_all = keys.iter().map(|&key| get_size(&streams[key])).sum::<usize>() <= BATCH_SIZE;
+        let total_size: usize = keys.iter().map(|&key| get_size(&streams[key])).sum();
+        let has_room_for_all = total_size <= BATCH_SIZE;
+        let is_overload = session.interactive_allowance.pacer.record_demand(now, total_size);
         let max_size = size + BATCH_SIZE;
         for &key in &keys {
             let stream = &mut *streams[key];
             // Bytes that overtake their stream's paced ones would only wait at the receiver.
             let has_room = has_room_for_all || (!stream.send.was_paced() && size + get_size(stream) <= max_size);
-            size += session.assign_backlog(now, stream, has_room);
+            size += session.assign_backlog(now, stream, has_room && !(is_overload && stream.is_writing_densely()));
         }
         session.interactive_allowance.release_at = Instant::NEVER;
         session.interactive_allowance.pacer.record_batch(now, size, is_joining);

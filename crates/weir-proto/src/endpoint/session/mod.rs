@@ -57,6 +57,9 @@ use crate::{
 const MIN_LOG_SIZE: usize = 2 << 10;
 /// The most unacknowledged interactive data that is copied or hedged on suspicion alone.
 const MAX_COPY_SIZE: usize = 2 << 10;
+/// Copies that meet no queue cover one RTT of this many bytes per second, since a loss leaves more unacknowledged on a
+/// long path.
+const COPY_RATE: f64 = 10_240.0;
 /// A session is idle, and its buffers are trimmed, when it has sent nothing for this long.
 const IDLE_DELAY: Duration = Duration::from_secs(2);
 const INTERACTIVE: usize = Lane::Interactive as usize;
@@ -187,10 +190,14 @@ impl Session {
 
     /// Whether the far end lacks anything that an application is waiting for.
     pub fn has_undelivered_data(&self) -> bool {
-        let [interactive, paced @ ..] = &self.channels;
-        self.urgent_end > interactive.sender.acknowledged()
+        self.urgent_end > self.channels[INTERACTIVE].sender.acknowledged()
             || self.has_unwritten_signals()
-            || paced.iter().any(|channel| channel.sender.retained() > 0 || !channel.scheduler.is_empty())
+            || self.has_paced_data()
+    }
+
+    /// Whether a paced lane has bytes that are unsent or unacknowledged.
+    pub fn has_paced_data(&self) -> bool {
+        self.channels[1..].iter().any(|channel| channel.sender.retained() > 0 || !channel.scheduler.is_empty())
     }
 
     /// Whether signals wait to be written to the interactive log.
@@ -248,8 +255,10 @@ impl Session {
         let is_bypassed = |other: &Subflow| {
             other.is_reported || matches!(other.state, SubflowState::Suspect(since) if subflow.answered_at >= since)
         };
+        let is_copy = index <= self.routing.copy_delays_ms.len() && !subflow.has_standing_queue();
+        let max_size = MAX_COPY_SIZE.max(if is_copy { (COPY_RATE * subflow.rtt().as_secs_f64()) as usize } else { 0 });
         subflow.count_unanswered() < subflow::MAX_UNANSWERED_COUNT
-            && (self.channels[INTERACTIVE].sender.retained() <= MAX_COPY_SIZE
+            && (self.channels[INTERACTIVE].sender.retained() <= max_size
                 || self.has_hedge_won
                 || self.subflows[..index].iter().all(is_bypassed))
     }
@@ -262,7 +271,10 @@ impl Session {
         if index < self.count_hedged_subflows() {
             return Some(Duration::ZERO);
         }
-        self.routing.copy_delays_ms.get(index - 1).map(|&delay| Duration::from_millis(delay.into()))
+        let delay = self.routing.copy_delays_ms.get(index - 1);
+        delay
+            .filter(|_| !self.interactive_allowance.pacer.is_overloaded())
+            .map(|&delay| Duration::from_millis(delay.into()))
     }
 
     fn sort_subflows(&mut self) {

@@ -93,6 +93,7 @@ impl Engine {
         }
         if lane == Lane::Bulk {
             session.record_bulk_arrival(now);
+            session.throughput.bulk_delivered_at = now;
             session.bulk_received_at = self.is_client.then_some(now);
         }
         if lane == Lane::Interactive {
@@ -128,8 +129,10 @@ impl Engine {
         let (was_suspect, previous_answered_at) = (subflow.is_suspect(), subflow.answered_at);
         let sample = subflow.handle_progress(now, progress);
         let (answered_at, has_recovered) = (subflow.answered_at, was_suspect && !subflow.is_suspect());
-        if let Some(rtt) = sample.filter(|_| index == 0) {
-            session.interactive_allowance.pacer.record_sample(now, subflow.id, rtt);
+        match sample {
+            Some(rtt) if index == 0 => session.interactive_allowance.pacer.record_sample(now, subflow.id, rtt),
+            Some(_) => session.interactive_allowance.pacer.record_alternative_delay(subflow.get_queue_delay()),
+            None => {}
         }
         // A far end that is hedging has waited long enough.
         if progress.needs_reply && progress.is_hedging {
@@ -161,6 +164,9 @@ impl Engine {
                     channel.window.measure_backlog(now, received, channel.sender.end());
                     if self.is_client {
                         session.throughput.record_delivery(now, added_count, rtt);
+                    }
+                    if lane == Lane::Bulk {
+                        session.throughput.bulk_delivered_at = now;
                     }
                     busy_carrier = channel.carrier;
                     channel.stall.apply_ack(now, received, channel.sender.retained() as u64);

@@ -26,6 +26,8 @@ pub(super) const MAX_UNANSWERED_COUNT: usize = 512;
 /// `SUSPECT_INTERVAL`, so that an outage does not queue a cell for every keystroke.
 const SUSPECT_BURST: u8 = 6;
 const SUSPECT_INTERVAL: Duration = Duration::from_millis(500);
+/// Nor is it slowed for this many RTTs, in which TCP repairs a loss. A pause would add to the time that it carries nothing.
+const REPAIR_RTT_COUNT: u32 = 2;
 /// The time that a subflow has been suspect decays by half in this much time without suspicion.
 const OVERDUE_HALF_LIFE: Duration = Duration::from_millis(1500);
 /// Bounds how long one outage counts.
@@ -159,6 +161,11 @@ impl Subflow {
         self.latest_rtt > self.get_queued_rtt()
     }
 
+    /// Returns how much longer than the lowest RTT the latest reply took.
+    pub(super) fn get_queue_delay(&self) -> Duration {
+        self.latest_rtt.saturating_sub(self.base_rtt)
+    }
+
     /// Whether the recent replies have on average.
     pub fn has_standing_queue(&self) -> bool {
         self.rtt.smoothed > self.get_queued_rtt()
@@ -226,7 +233,8 @@ impl Subflow {
     /// The earliest time for the next message.
     pub(super) fn get_send_time(&self) -> Instant {
         let last = self.unanswered.back().filter(|_| self.is_suspect() && self.suspect_sent_count >= SUSPECT_BURST);
-        last.map_or(Instant::ZERO, |sent| sent.sent_at + SUSPECT_INTERVAL)
+        let is_repair_over = |sent: &&Sent| matches!(self.state, SubflowState::Suspect(since) if sent.sent_at >= since + REPAIR_RTT_COUNT * self.base_rtt);
+        last.filter(is_repair_over).map_or(Instant::ZERO, |sent| sent.sent_at + SUSPECT_INTERVAL)
     }
 
     /// Fills in this subflow's fields of a `Progress` that is about to be sent.
@@ -250,6 +258,11 @@ impl Subflow {
 
     pub(super) fn get_max_unanswered_size(&self) -> usize {
         self.unanswered.iter().map(|sent| sent.segment_size.into()).max().unwrap_or(0)
+    }
+
+    /// Returns how long the oldest unanswered message has been in flight.
+    pub(super) fn get_unanswered_age(&self, now: Instant) -> Duration {
+        self.unanswered.front().map_or(Duration::ZERO, |sent| now - sent.sent_at)
     }
 
     pub(super) fn count_unanswered(&self) -> usize {

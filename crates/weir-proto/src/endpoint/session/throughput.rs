@@ -12,6 +12,9 @@ const MIN_GROWTH_FACTOR: f64 = 1.25;
 const HIGH_BYTES_PER_RTT: f64 = 384.0 * 1024.0;
 /// A rate below this fraction of the transfer's peak is not high.
 const MIN_PEAK_FRACTION: f64 = 0.25;
+const NEAR_PEAK_FRACTION: f64 = 0.75;
+/// A transfer delivers nothing for up to this many RTTs while TCP repairs a lost retransmission.
+const MAX_DELIVERY_GAP_RTTS: u32 = 4;
 
 /// Rates are in bytes per second, and count both directions.
 #[derive(Debug, Default)]
@@ -22,6 +25,8 @@ pub(crate) struct ThroughputMeter {
     rate: f64,
     previous_rate: f64,
     peak_rate: f64,
+    /// When bytes of the bulk lane last arrived or were acknowledged.
+    pub(super) bulk_delivered_at: Instant,
 }
 
 impl ThroughputMeter {
@@ -33,7 +38,10 @@ impl ThroughputMeter {
     /// Counts bytes that have arrived or have been acknowledged.
     pub fn record_delivery(&mut self, now: Instant, byte_count: u64, rtt: Duration) {
         match self.get_period_age(now, rtt) {
-            None => *self = Self { period_started_at: Some(now), ..Self::default() },
+            None => {
+                *self =
+                    Self { period_started_at: Some(now), bulk_delivered_at: self.bulk_delivered_at, ..Self::default() }
+            }
             Some(age) if age >= PERIOD_RTT_COUNT * rtt => {
                 let rate = std::mem::take(&mut self.byte_count) as f64 / age.as_secs_f64();
                 (self.previous_rate, self.rate, self.peak_rate) = (self.rate, rate, self.peak_rate.max(rate));
@@ -42,6 +50,16 @@ impl ThroughputMeter {
             Some(_) => {}
         }
         self.byte_count += byte_count;
+    }
+
+    /// Returns when the bulk lane last delivered bytes in either direction, unless its transfer has ended or stalled.
+    pub fn get_bulk_progress_time(&self, now: Instant, rtt: Duration) -> Option<Instant> {
+        Some(self.bulk_delivered_at).filter(|&time| now - time < MAX_DELIVERY_GAP_RTTS * rtt)
+    }
+
+    /// Whether the last complete period has had most of the transfer's highest rate.
+    pub fn is_near_peak(&self) -> bool {
+        self.rate >= NEAR_PEAK_FRACTION * self.peak_rate
     }
 
     /// Whether a transfer is in slow start or runs at a high rate.

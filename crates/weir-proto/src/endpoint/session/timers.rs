@@ -49,7 +49,7 @@ impl Session {
     }
 
     /// Returns the subflow for a paced channel. Bulk data stays on the preferred one until the client moves it.
-    fn select_carrier(&self, lane: Lane) -> Option<usize> {
+    fn select_carrier(&self, now: Instant, lane: Lane) -> Option<usize> {
         let preferred = self.preferred()?;
         // A client that is silent on one link is probably away, and repeated data would only fill other relays' queues.
         if self.outage().is_some_and(|outage| outage.cause.reason == Reason::ClientLinkSilent) {
@@ -57,6 +57,13 @@ impl Session {
         }
         let answered_after = match preferred.state {
             _ if lane == Lane::Bulk || self.channels[lane as usize].is_too_long_to_hedge() => Instant::NEVER,
+            // A late reply is then a lost packet, and a second link would add to the queue of the transfer's access link.
+            _ if self.routing.has_spaced_copies()
+                && self.throughput.get_bulk_progress_time(now, preferred.rtt()).is_some()
+                && !self.channels[lane as usize].stall.has_timed_out() =>
+            {
+                Instant::NEVER
+            }
             super::SubflowState::Suspect(since) => since,
             super::SubflowState::Ready if self.has_hedge_won => Instant::ZERO,
             super::SubflowState::Ready => Instant::NEVER,
@@ -150,7 +157,7 @@ impl Engine {
             }
         }
         for lane in Lane::ALL.into_iter().skip(1) {
-            let carrier = session.select_carrier(lane).map(|index| &session.subflows[index]);
+            let carrier = session.select_carrier(now, lane).map(|index| &session.subflows[index]);
             let channel = &mut session.channels[lane as usize];
             if channel.carrier != carrier.map(|it| it.circuit) {
                 channel.carrier = carrier.map(|it| it.circuit);

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use crate::{Instant, wire::get_body_size};
+use crate::{Instant, TokenBucket, wire::get_body_size};
 
 /// The signals of one interval. With a `Progress` they fill two cells.
 pub(super) const BATCH_SIZE: usize = get_body_size(2) - 32;
@@ -24,6 +24,12 @@ const MIN_INTERVAL: f64 = 0.001;
 /// The queue may belong to other traffic. So the interval exceeds this only as a fraction of the present RTT.
 const MAX_INTERVAL: f64 = 0.025;
 const MAX_RTT_FRACTION: f64 = 0.125;
+const OVERLOAD_RTT_FRACTION: f64 = 0.2;
+/// In bytes per second. It covers a key that repeats every 30 ms.
+const TYPING_RATE: f64 = 2000.0;
+const OVERLOAD_HOLD_TIME: Duration = Duration::from_secs(4);
+/// The replies that one retransmission releases arrive within this many seconds of each other.
+const BURST_GAP: f64 = 0.002;
 /// The base RTT follows a route that has become longer within about this many seconds.
 const BASE_MEMORY: f64 = 120.0;
 /// Unused intervals that a session can save, so that irregular writes do not wait while their mean rate is below one for
@@ -33,7 +39,7 @@ const SAVED_BATCH_COUNT: u32 = 8;
 const SPARSE_LEAD_COUNT: u32 = 4;
 
 /// Times are in seconds.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(super) struct WritePacer {
     interval: f64,
     /// When the batches so far are paid for.
@@ -41,9 +47,32 @@ pub(super) struct WritePacer {
     /// The subflow whose samples `base_rtt` has seen.
     subflow_id: Option<u32>,
     base_rtt: f64,
-    /// A period lasts for an RTT and two samples. Its least sample ignores a TCP retransmission.
+    /// A period lasts for an RTT and two bursts of samples. Its least sample ignores a TCP retransmission.
     period_started_at: Instant,
     period_min_rtt: Option<f64>,
+    sampled_at: Instant,
+    /// The queue has asked for more than the longest interval, which has yet to decay.
+    is_saturated: bool,
+    typing_tokens: TokenBucket,
+    overloaded_until: Instant,
+}
+
+impl Default for WritePacer {
+    fn default() -> Self {
+        let (interval, ready_at, subflow_id, base_rtt, period_started_at, period_min_rtt) = Default::default();
+        Self {
+            interval,
+            ready_at,
+            subflow_id,
+            base_rtt,
+            period_started_at,
+            period_min_rtt,
+            sampled_at: Instant::ZERO,
+            is_saturated: false,
+            typing_tokens: TokenBucket::new(TYPING_RATE, TYPING_RATE),
+            overloaded_until: Instant::ZERO,
+        }
+    }
 }
 
 impl WritePacer {
@@ -71,6 +100,28 @@ impl WritePacer {
         if self.ready_at <= now + lead { now } else { self.ready_at.min(now + self.get_interval()) }
     }
 
+    /// Counts `size` bytes of held writes, and returns whether they overload the lane: the longest interval leaves a queue,
+    /// and they are more than typing.
+    pub fn record_demand(&mut self, now: Instant, size: usize) -> bool {
+        let is_typing = self.typing_tokens.refill(now) >= size;
+        self.typing_tokens.spend(if is_typing { size } else { 0 });
+        let is_overload = self.is_saturated && !is_typing;
+        if is_overload {
+            self.overloaded_until = now + OVERLOAD_HOLD_TIME;
+        }
+        is_overload || (self.is_saturated && self.is_overloaded())
+    }
+
+    /// Acts as if a sample had shown a long queue.
+    pub fn saturate(&mut self) {
+        (self.interval, self.is_saturated) = (self.interval.max(MAX_INTERVAL), true);
+    }
+
+    /// Whether small writes have recently overloaded the lane, as of the last sample. Copies would multiply that load.
+    pub fn is_overloaded(&self) -> bool {
+        self.sampled_at < self.overloaded_until
+    }
+
     /// Charges a batch of `size` bytes. It costs at least one interval, unless it `is_joining` a body that has yet to leave.
     pub fn record_batch(&mut self, now: Instant, size: usize, is_joining: bool) {
         let (interval, batch_count) = (self.get_interval(), size as f64 / BATCH_SIZE as f64);
@@ -89,11 +140,19 @@ impl WritePacer {
         let (elapsed, earlier_rtt) = ((now - self.period_started_at).as_secs_f64(), self.period_min_rtt);
         let min_rtt = earlier_rtt.map_or(rtt, |earlier_rtt| earlier_rtt.min(rtt));
         self.period_min_rtt = Some(min_rtt);
-        if earlier_rtt.is_some() && elapsed >= self.base_rtt {
+        let is_new_burst = (now - std::mem::replace(&mut self.sampled_at, now)).as_secs_f64() > BURST_GAP;
+        if earlier_rtt.is_some() && is_new_burst && elapsed >= self.base_rtt {
             (self.period_started_at, self.period_min_rtt) = (now, None);
             self.base_rtt += (min_rtt - self.base_rtt) * (elapsed / BASE_MEMORY).min(1.0);
             self.update_interval(min_rtt - self.base_rtt - DELAY_TOLERANCE, elapsed);
         }
+    }
+
+    /// Takes a sample of another subflow, as the time by which it exceeds that subflow's base RTT. A queue at an access
+    /// link delays all subflows, while a retransmission delays one.
+    pub fn record_alternative_delay(&mut self, queue_delay: Duration) {
+        let rtt = self.base_rtt + queue_delay.as_secs_f64();
+        self.period_min_rtt = self.period_min_rtt.map(|min_rtt| min_rtt.min(rtt));
     }
 
     fn update_interval(&mut self, queue_delay: f64, elapsed: f64) {
@@ -102,7 +161,9 @@ impl WritePacer {
         } else {
             self.interval * (-elapsed / HALF_LIFE.max(HALF_LIFE_RTT_COUNT * self.base_rtt)).exp2()
         };
-        let max_interval = MAX_INTERVAL.max(MAX_RTT_FRACTION * (self.base_rtt + queue_delay));
+        let fraction = if self.is_overloaded() { OVERLOAD_RTT_FRACTION } else { MAX_RTT_FRACTION };
+        let max_interval = MAX_INTERVAL.max(fraction * (self.base_rtt + queue_delay));
+        self.is_saturated = interval > max_interval || (self.is_saturated && interval > MAX_INTERVAL / 2.0);
         self.interval = if interval < MIN_INTERVAL { 0.0 } else { interval.min(max_interval) };
     }
 }
@@ -127,6 +188,29 @@ mod tests {
         record_samples(&mut pacer, &mut now, 1, |_| 120);
         assert!(pacer.is_active());
         record_samples(&mut pacer, &mut now, 30, |_| 80);
+        assert!(!pacer.is_active());
+    }
+
+    #[test]
+    fn the_replies_that_a_retransmission_releases_do_not_start_the_pacer() {
+        let (mut pacer, mut now) = (WritePacer::default(), Instant::ZERO);
+        for _ in 0..20 {
+            record_samples(&mut pacer, &mut now, 1, |_| 700);
+            now = now + Duration::from_millis(700);
+            (0..=14).for_each(|index| pacer.record_sample(now, 0, Duration::from_millis(1400 - 50 * index)));
+            assert!(!pacer.is_active());
+        }
+    }
+
+    #[test]
+    fn a_delay_that_another_subflow_does_not_have_is_no_queue() {
+        let (mut pacer, mut now) = (WritePacer::default(), Instant::ZERO);
+        record_samples(&mut pacer, &mut now, 1, |_| 80);
+        for _ in 0..100 {
+            now = now + Duration::from_millis(30);
+            pacer.record_sample(now, 0, Duration::from_millis(200));
+            pacer.record_alternative_delay(Duration::from_millis(2));
+        }
         assert!(!pacer.is_active());
     }
 

@@ -16,7 +16,7 @@ const BYTES_PER_CONNECTION: u32 = 128 << 10;
 const DIAL_INTERVAL: Duration = Duration::from_millis(20);
 /// Each costs the relay a handshake and a descriptor, so a link uses fewer than the protocol allows.
 const MAX_COUNT: u8 = 11;
-/// Drivers choose Reno for this many. The others have BBR, for a path that is too fast and too lossy for those.
+/// Drivers choose Reno or CUBIC for this many. The others may have BBR, for a path that is too fast and too lossy for those.
 pub const RENO_CONNECTION_COUNT: u8 = 7;
 /// From this jitter on, a stalled host looks like a retransmission, and each would ask for further connections.
 const MIN_MISLEADING_JITTER: Duration = Duration::from_millis(200);

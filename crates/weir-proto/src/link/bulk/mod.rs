@@ -44,6 +44,7 @@ pub(super) enum BulkLimit {
 #[derive(Debug)]
 pub(super) struct BulkTransport {
     is_paced: bool,
+    is_peer_endpoint: bool,
     /// Of this node, when the link last wrote a record.
     pub cpu_use: CpuUse,
     pub connections: BulkConnections,
@@ -64,10 +65,11 @@ pub(super) struct BulkTransport {
 }
 
 impl BulkTransport {
-    pub fn new(is_paced: bool) -> Self {
+    pub fn new(is_paced: bool, is_peer_endpoint: bool) -> Self {
         let (receiver, ping_baseline, typing) = Default::default();
         Self {
             is_paced,
+            is_peer_endpoint,
             cpu_use: CpuUse::Light,
             connections: BulkConnections::new(is_paced),
             receiver,
@@ -167,6 +169,7 @@ impl BulkTransport {
     fn start_outbound(&mut self, now: Instant, rtt: Duration) -> &mut Outbound {
         self.outbound.get_or_insert_with(|| {
             let mut outbound = Box::new(Outbound::new(rtt));
+            outbound.controller.may_have_narrow_uplink = self.is_peer_endpoint;
             outbound.controller.apply_allocation(now, self.allocation);
             outbound
         })
@@ -354,6 +357,10 @@ impl BulkTransport {
             }
             self.select_connection(now);
         }
+    }
+
+    pub fn prefers_bbr(&self) -> bool {
+        self.outbound.as_ref().is_some_and(|outbound| outbound.prefers_bbr())
     }
 
     pub fn has_unreported_records(&self) -> bool {

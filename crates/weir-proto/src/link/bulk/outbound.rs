@@ -25,6 +25,10 @@ const REPAIR_FACTOR: u32 = 8;
 /// A busy host or a single timeout can delay a record for less.
 const MIN_REPAIR_DELAY: Duration = Duration::from_secs(1);
 const MAX_REPAIR_TIME: Duration = Duration::from_secs(10);
+/// It gets that time at once after a working connection has lost this many packets together, or one at this rate of loss.
+const HEAVY_LOSS_COUNT: u32 = 8;
+const HEAVY_LOSS_RATE: f32 = 0.01;
+const HEAVY_LOSS_MEMORY: Duration = Duration::from_secs(20);
 /// For this long after a loss, records alternate between connections, so that the next loss shows as reordering.
 const LOSS_MEMORY: Duration = Duration::from_secs(60);
 /// A record is lost if one that was sent a quarter of an RTT and this much later has arrived.
@@ -45,6 +49,11 @@ const RTT_PER_COMPETING_CONNECTION: f64 = 0.035;
 const MIN_PACKETS_PER_CONNECTION: f64 = 4.0;
 /// A kernel restarts from its initial window after a pause. From this RTT on, a burst is striped over several of those.
 const MIN_STRIPING_RTT: Duration = Duration::from_millis(25);
+/// A transfer sends this many packets in a row on one connection. A kernel acknowledges every second one of those, and
+/// every packet that arrives alone.
+const RUN_PACKET_COUNT: usize = 4;
+/// Under random loss, the connections without BBR hold about this many packets on a long path.
+const MAX_RENO_PACKET_COUNT: f64 = 250.0;
 /// A shorter backlog is a reply, which ends before further connections could help.
 const MIN_TRANSFER_SIZE: usize = 48 << 10;
 
@@ -57,6 +66,8 @@ pub(super) struct Outbound {
     pub unreported_loss_count: u32,
     /// Paced bytes since the link last had no cells to send.
     backlog_bytes: usize,
+    /// The connection of the last record, and the packets of its unfinished run. A report acknowledges all, so it ends one.
+    run: (Connection, usize),
     multipath_until: Instant,
     last_pong_at: Instant,
     backoff_end: Instant,
@@ -64,6 +75,10 @@ pub(super) struct Outbound {
     progress_at: Instant,
     /// The longest time that a record has taken within `LOSS_MEMORY`, and when it arrived.
     slowest_delivery: (Duration, Instant),
+    /// The connection of the last report's newest record.
+    reported_connection: Connection,
+    /// Until then, a missing record is probably waiting for retransmission timeouts.
+    heavy_loss_until: Instant,
 }
 
 impl Outbound {
@@ -73,11 +88,14 @@ impl Outbound {
         Self {
             progress_at,
             slowest_delivery,
+            reported_connection: Connection::Interactive,
+            heavy_loss_until: Instant::ZERO,
             sender,
             controller: RateController::new(rtt),
             repairs: RepairQueue::default(),
             unreported_loss_count: 0,
             backlog_bytes,
+            run: (Connection::Interactive, 0),
             multipath_until,
             last_pong_at,
             backoff_end,
@@ -95,6 +113,13 @@ impl Outbound {
         let max_count =
             if self.controller.is_competing() { self.count_competing_connections().into() } else { usize::MAX };
         let (sender, mut candidates) = (&self.sender, connections.open.iter().take(max_count));
+        if let (previous, 1..) = self.run
+            && self.needs_runs()
+            && sender.get_load(previous) < 1.0
+            && candidates.clone().any(|it| it == previous)
+        {
+            return Some(previous);
+        }
         let mut selected = candidates.next()?;
         // A loss holds up all of its connection's records and reports, and on a long path for seconds.
         let is_long = self.controller.is_path_long();
@@ -132,6 +157,12 @@ impl Outbound {
             && sender.get_load(Connection::Interactive) < 1.0
             && !sender.is_idle(now, Connection::Interactive, self.controller.get_rtt());
         Some(if is_spilling { Connection::Interactive } else { selected })
+    }
+
+    /// On a long path, a transfer has so many connections that each packet would arrive alone if they took turns. Elsewhere
+    /// turns show a loss sooner.
+    fn needs_runs(&self) -> bool {
+        self.backlog_bytes >= MIN_TRANSFER_SIZE && self.controller.is_path_long() && !self.controller.is_competing()
     }
 
     pub fn is_connection_full(&self, connection: Connection, connections: &BulkConnections) -> bool {
@@ -172,6 +203,15 @@ impl Outbound {
         MULTIPATH_COUNT.max((rtt / RTT_PER_COMPETING_CONNECTION) as u8)
     }
 
+    /// BBR holds records back and releases them together, which costs a long path more than it gains at a low rate.
+    pub fn prefers_bbr(&self) -> bool {
+        !self.controller.is_path_long() || self.controller.window() > MAX_RENO_PACKET_COUNT * PACKET_SIZE as f64
+    }
+
+    fn count_long_path_connections(&self) -> u8 {
+        if self.prefers_bbr() { u8::MAX } else { RENO_CONNECTION_COUNT }
+    }
+
     /// Called while the window of `connection` is the limit.
     fn count_useful_connections(
         &self,
@@ -198,16 +238,25 @@ impl Outbound {
                     && controller.is_path_long()
                     && !controller.is_competing() =>
             {
-                (controller.window() / INITIAL_WINDOW_BYTES).ceil() as u8
+                ((controller.window() / INITIAL_WINDOW_BYTES).ceil() as u8).min(MULTIPATH_COUNT)
             }
             _ if self.backlog_bytes < MIN_TRANSFER_SIZE => stripe_count,
             controller if controller.is_competing() => self.count_competing_connections(),
-            // A slow start or a second round of dials would cost seconds.
-            controller if controller.is_path_long() => u8::MAX,
+            // Without loss, a few slow starts keep up with the controller's.
+            controller if controller.is_path_long() && now >= self.multipath_until => {
+                stripe_count.clamp(MULTIPATH_COUNT, self.count_long_path_connections())
+            }
+            controller if controller.is_path_long() && open_count < RENO_CONNECTION_COUNT.into() => {
+                self.count_long_path_connections()
+            }
             _ if self.sender.has_lost_record(connection) => 2 * open_count as u8 + 1,
             _ => stripe_count,
         };
-        max_count.min((self.controller.window() / (MIN_PACKETS_PER_CONNECTION * PACKET_SIZE as f64)) as u8)
+        max_count.min(self.count_fillable_connections())
+    }
+
+    fn count_fillable_connections(&self) -> u8 {
+        (self.controller.window() / (MIN_PACKETS_PER_CONNECTION * PACKET_SIZE as f64)) as u8
     }
 
     pub fn record_sent(
@@ -220,6 +269,9 @@ impl Outbound {
         may_repeat: bool,
     ) {
         self.backlog_bytes = self.backlog_bytes.saturating_add(size);
+        let packet_count = size.div_ceil(PACKET_SIZE) + if self.run.0 == connection { self.run.1 } else { 0 };
+        let is_run_over = header.is_report_requested || packet_count >= RUN_PACKET_COUNT;
+        self.run = (connection, if is_run_over { 0 } else { packet_count });
         let record = self.controller.record_sent(now, size, header.is_report_requested);
         self.sender.record_sent(connection, record, self.controller.get_rtt(), !runs.is_empty());
         if may_repeat && self.is_repairing(now) && !runs.is_empty() {
@@ -262,6 +314,7 @@ impl Outbound {
         let Some((connection, newest)) = sender.apply_counts(report.record_counts, &mut byte_count)? else {
             return Ok(());
         };
+        self.reported_connection = connection;
         let (rtt, in_flight) = (controller.get_path_rtt(), controller.count_in_flight_bytes());
         if let Some(oldest) = oldest {
             let has_arrived = sender.get_oldest_record().is_none_or(|record| record.sent_at > oldest.sent_at);
@@ -324,6 +377,12 @@ impl Outbound {
             let state = get_state(connection).filter(is_end_to_end);
             let loss = sender.apply_kernel_state(now, connection, state, controller.is_competing());
             loss.packet_count.into_iter().for_each(|count| controller.count_lost_packets(count));
+            // A connection that has failed loses its whole flight too, but delivers nothing.
+            let is_heavy = loss.packet_count >= Some(HEAVY_LOSS_COUNT)
+                || (loss.packet_count > Some(0) && controller.get_estimate(now).loss_rate > HEAVY_LOSS_RATE);
+            if is_heavy && connection == self.reported_connection {
+                self.heavy_loss_until = now + HEAVY_LOSS_MEMORY;
+            }
             if loss.first_record.is_some() || loss.packet_count > Some(0) {
                 self.unreported_loss_count = self.unreported_loss_count.saturating_add(loss.packet_count.unwrap_or(1));
                 controller.check_crowding(now, state.map(|state| state.rtt));
@@ -337,10 +396,16 @@ impl Outbound {
             return;
         }
         self.multipath_until = now + LOSS_MEMORY;
+        // A dial takes seconds on a long path, so a transfer cannot wait until its windows are the limit.
+        let is_long_transfer = controller.is_path_long() && self.backlog_bytes >= MIN_TRANSFER_SIZE;
+        let count = if is_long_transfer { self.count_long_path_connections() } else { MULTIPATH_COUNT };
         // At a full port, the handshakes would cost a slow link more than its losses do.
-        let is_slow =
-            controller.is_port_limited() && controller.window() < 2.0 * MIN_PACKETS_PER_CONNECTION * PACKET_SIZE as f64;
-        connections.request_count(if is_slow { 0 } else { MULTIPATH_COUNT });
+        let min_count = if self.controller.is_port_limited() && self.count_fillable_connections() < 2 {
+            0
+        } else {
+            MULTIPATH_COUNT
+        };
+        connections.request_count(count.min(self.count_fillable_connections()).max(min_count));
     }
 
     /// Returns whether the bulk connections have stalled. A report has preceded the pong.
@@ -357,6 +422,7 @@ impl Outbound {
         }
         let delay = Some(self.slowest_delivery.0.saturating_sub(rtt)).filter(|&delay| delay >= MIN_REPAIR_DELAY);
         let repair_time = (REPAIR_FACTOR * delay.unwrap_or_default()).min(MAX_REPAIR_TIME);
+        let repair_time = if now < self.heavy_loss_until { MAX_REPAIR_TIME } else { repair_time };
         now > record.sent_at.max(self.backoff_end).max(self.progress_at)
             + (STALL_TIMEOUT + 2 * rtt).max(8 * rtt).max(repair_time)
     }

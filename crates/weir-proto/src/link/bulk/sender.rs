@@ -11,7 +11,7 @@ use crate::{
     Instant,
     link::{
         Connection,
-        rate::{INITIAL_WINDOW, PACKET_SIZE, SentRecord},
+        rate::{INITIAL_WINDOW, LONG_RTT, PACKET_SIZE, SentRecord},
     },
     wire::Violation,
 };
@@ -40,6 +40,13 @@ pub struct KernelState {
     pub is_in_slow_start: bool,
     /// The running total of the segments that are considered lost. It wraps.
     pub lost_count: u32,
+}
+
+impl KernelState {
+    /// Under random loss on a long path, CUBIC's window is about twice Reno's. It would end a paced slow start early.
+    pub fn prefers_cubic(&self) -> bool {
+        !self.is_in_slow_start && self.rtt.as_secs_f64() > LONG_RTT
+    }
 }
 
 /// A late record. It is lost unless the kernel knows that it has only been held back.

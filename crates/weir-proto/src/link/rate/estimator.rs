@@ -11,6 +11,8 @@ pub(super) const MIN_ROUND: f64 = 0.02;
 const MIN_GAIN: f64 = 0.1;
 /// A competing link may send this much per RTT, whatever it has delivered. More would let a crowd overflow its queue.
 const MIN_COMPETING_BYTES: f64 = 4.0 * PACKET;
+/// A queue is corrected over at least this part of a round, which is longer than the time between two reports.
+const MIN_CORRECTION_FRACTION: f64 = 0.3;
 /// The estimate is averaged over this many rounds, and the delivered rate over one.
 const RATE_MEMORY: f64 = 2.0;
 /// The estimate grows to at most this many times the delivered rate.
@@ -36,7 +38,9 @@ const UNCONFIRMED_RATE: f64 = 250e3;
 /// The growth per round on a long path whose trains show less than it delivers, because jitter has delayed them.
 const MAX_UNCHECKED_GROWTH: f64 = 0.125;
 /// For this many rounds of a start on a long path, one fast train overrides the delays that have ended the growth.
-const START_ROUND_COUNT: f64 = 8.0;
+const START_ROUND_COUNT: f64 = 12.0;
+/// A train is fast from this many times the rate on.
+const MIN_VACANT_LEAD: f64 = 1.2;
 
 /// The target is the sum of three delays. The first covers the noise of the hosts.
 const MIN_TARGET: f64 = 0.0004;
@@ -186,6 +190,11 @@ impl Estimator {
         MIN_ROUND.max(self.path_rtt + self.queue_delay.min(self.allowance))
     }
 
+    /// Whether a single packet takes longer than the jitter that the target may cover.
+    pub fn is_narrow(&self) -> bool {
+        self.rate * MAX_JITTER_TARGET < PACKET
+    }
+
     pub fn get_target(&self) -> f64 {
         self.get_weighted_target(self.weight)
     }
@@ -196,9 +205,12 @@ impl Estimator {
     }
 
     fn get_weighted_target(&self, weight: f64) -> f64 {
+        // On a long path, a keystroke or a retransmission ahead of a record makes most of the jitter.
+        let min_jitter =
+            JITTER_FLOOR + if self.path_rtt > LONG_RTT && !self.is_narrow() { PACKET / self.rate } else { 0.0 };
         MIN_TARGET
             + self.get_shared_target(weight)
-            + (JITTER_GAIN * (self.jitter - JITTER_FLOOR)).clamp(0.0, MAX_JITTER_TARGET + QUEUED_BYTES / self.rate)
+            + (JITTER_GAIN * (self.jitter - min_jitter)).clamp(0.0, MAX_JITTER_TARGET + QUEUED_BYTES / self.rate)
     }
 
     fn get_shared_target(&self, weight: f64) -> f64 {
@@ -221,6 +233,10 @@ impl Estimator {
 
     /// Returns the rate that brings `queue_delay` to its target in `duration`.
     pub fn get_pacing_rate(&self, queue_delay: f64, duration: f64) -> f64 {
+        // A prediction includes what is in flight, so on a long path an excess need not last for a whole round.
+        let is_excess = queue_delay > self.get_target() && self.allowance == 0.0 && !self.is_narrow();
+        let duration =
+            if is_excess { duration.min(LONG_RTT).max(MIN_CORRECTION_FRACTION * duration) } else { duration };
         self.rate * (1.0 + (self.get_target() + self.allowance - queue_delay) / duration).max(MIN_GAIN)
     }
 
@@ -297,7 +313,7 @@ impl Estimator {
             let min_lead = MAX_LEAD.powi(if self.path_rtt > LONG_RTT { 2 } else { 1 });
             self.is_bottleneck_hidden = train_rate > min_lead * self.rate;
             // After a move, the previous link's last records delay the first trains.
-            let is_vacant = train_rate > 2.0 * self.rate && sample.queue_delay < self.get_target();
+            let is_vacant = train_rate > MIN_VACANT_LEAD * self.rate && sample.queue_delay < self.get_target();
             if (self.is_bottleneck_hidden || is_vacant)
                 && self.path_rtt > LONG_RTT
                 && self.round_count < START_ROUND_COUNT

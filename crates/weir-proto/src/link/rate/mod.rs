@@ -16,6 +16,7 @@ mod loss_limit;
 mod pacer;
 mod port;
 mod port_loss;
+mod reverse_queue;
 mod spread;
 
 use std::time::Duration;
@@ -26,6 +27,7 @@ use self::{
     estimator::Estimator,
     loss_limit::LossLimit,
     pacer::Pacer,
+    reverse_queue::{ReverseQueue, ReverseSample},
 };
 pub(super) use self::{
     baseline::PingBaseline,
@@ -112,6 +114,9 @@ pub(super) struct RateController {
     estimator: Estimator,
     loss_limit: LossLimit,
     crowding: Crowding,
+    reverse_queue: ReverseQueue,
+    /// The peer is behind an access link. A relay's late reports are its host's stalls, and no queue.
+    pub may_have_narrow_uplink: bool,
     /// As of the last record.
     pub pings: PingBaseline,
     /// The last report has shown a step of delay that has been ignored.
@@ -145,6 +150,8 @@ impl RateController {
             estimator: Estimator::new(rtt.as_secs_f64()),
             loss_limit: LossLimit::default(),
             crowding: Crowding::default(),
+            reverse_queue: ReverseQueue::default(),
+            may_have_narrow_uplink: false,
             pings: PingBaseline::default(),
             is_step_pending: false,
             is_transfer: false,
@@ -273,6 +280,7 @@ impl RateController {
         let elapsed_rounds = (now - self.last_requested.sent_at).as_secs_f64() / round;
         let unrequested_bytes = (self.last_sent.end_offset - self.last_requested.end_offset) as f64 + record_size;
         let min_rounds = match (now - self.limited_at).as_secs_f64() < round {
+            _ if self.reverse_queue.needs_report() && ends_burst => 0.0,
             _ if self.is_port_limited() && ends_burst => 1.0 / REPORTS_PER_ROUND,
             true if !ends_burst || unrequested_bytes <= 2.0 * PACKET => f64::INFINITY,
             true => 1.0 / REPORTS_PER_ROUND,
@@ -325,6 +333,10 @@ impl RateController {
         };
         if is_report_requested {
             self.last_requested = self.last_sent;
+            if let Some(seconds) = self.reverse_queue.record_request(self.last_sent.end_offset) {
+                self.pacer.pause(seconds);
+                self.underuse_count = self.underuse_count.wrapping_add(1);
+            }
         }
         if let Some(seconds) = self.baseline.start_due_drain(now, estimator) {
             // Links whose pacers all became ready during the pause would refill the queue at once.
@@ -505,7 +517,19 @@ impl RateController {
                     self.estimator.path_rtt = rtt;
                     self.estimator.restart(false);
                 }
-                self.baseline.record_report(now, record, delays, in_flight_bytes, &self.estimator) - self.get_slack()
+                let delay = self.baseline.record_report(now, record, delays, in_flight_bytes, &self.estimator);
+                let sample = ReverseSample {
+                    rtt: rtt - delay - f64::from(delays.latest_above_min) * 1e-6,
+                    end_offset: record.end_offset,
+                    interval: (record.sent_at - previous.sent_at).as_secs_f64(),
+                };
+                // A slow transfer has few acknowledgements, and a port's or a CPU's other links delay reports too.
+                let may_test = self.may_have_narrow_uplink
+                    && !self.estimator.is_narrow()
+                    && self.is_transfer
+                    && !self.is_port_limited()
+                    && !self.is_cpu_busy();
+                delay + self.reverse_queue.record_report(now, sample, may_test) - self.get_slack()
             }
             // The RTT includes the other direction's queue, so it can only show that this one has become shorter.
             None => self.estimator.queue_delay.min(rtt - self.estimator.path_rtt),
@@ -528,7 +552,8 @@ impl RateController {
             byte_count: (record.end_offset - previous.end_offset) as f64,
             train_bytes: if delays.is_some() { record.train_bytes.into() } else { 0.0 },
             was_backlogged: record.underuse_count == previous.underuse_count,
-            was_limited: (record.sent_at - self.limited_at).as_secs_f64() < self.estimator.get_round(),
+            was_limited: (record.sent_at - self.limited_at).as_secs_f64() < self.estimator.get_round()
+                && !self.reverse_queue.is_testing(),
         };
         let port_rate = self.get_port_rate();
         self.estimator.record_sample(&sample, self.loss_limit.get_rate(now).min(port_rate));

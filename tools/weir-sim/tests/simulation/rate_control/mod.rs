@@ -1,6 +1,7 @@
 //! Checks each property of rate control over many drawn links, none of which its constants were fitted to.
 //! The limits are well outside what single links show, so that a failure means a defect and not a seed.
 
+mod access_link;
 mod kept_rate;
 mod start;
 
