@@ -24,6 +24,8 @@ const BACKOFF_FRACTION: f64 = 0.4;
 const OBSERVATION_TIME: f64 = 0.85;
 /// Delays within this range are constant.
 const FLAT_RANGE: f64 = 0.003;
+/// A long delay in both directions is the path's once it has been constant for this long.
+const MIN_CONSTANT_TIME: Duration = Duration::from_millis(400);
 /// A longer constant delay may be CUBIC's plateau, so the link competes with it.
 const MAX_ROUTE_CHANGE: f64 = 0.1;
 /// Behind TCP's queue, no record is delayed by this part of the queue more than the one before it.
@@ -107,8 +109,12 @@ pub(super) struct Baseline {
     is_drain_common: bool,
     /// The queue that the drain's last probe has met, or that at its start.
     probe_delay: f64,
-    /// The path's RTT before the link's last pause, until the first report after that pause.
-    rtt_before_pause: Option<f64>,
+    /// The path's RTT as of the last report without a long delay.
+    normal_rtt: f64,
+    /// No report has followed the link's last pause.
+    has_paused: bool,
+    /// A queueing delay, and the time since which all records have had about that one.
+    constant: (f64, Instant),
 }
 
 impl Baseline {
@@ -143,23 +149,33 @@ impl Baseline {
     pub fn seed(&mut self, pings: PingBaseline, delays: Delays) {
         let min = pings.min.map(|(min, _)| min).filter(|&min| subtract_delays(delays.min, min) > MAX_ROUTE_CHANGE);
         if let (None, Some(min)) = (self.reference, min) {
-            (self.reference, self.rtt_before_pause) = (Some((min, 0.0)), Some(pings.rtt.as_secs_f64()));
+            (self.reference, self.normal_rtt, self.has_paused) = (Some((min, 0.0)), pings.rtt.as_secs_f64(), true);
         }
     }
 
     pub fn record_pause(&mut self, path_rtt: f64) {
-        self.rtt_before_pause = Some(path_rtt);
+        self.has_paused = true;
+        if self.reference.is_none_or(|(_, delay)| delay < MAX_ROUTE_CHANGE) {
+            self.normal_rtt = path_rtt;
+        }
     }
 
-    /// Called before [`Self::record_report`]. Returns whether the path has become much longer during a pause, and then
-    /// takes `delays` as the base. A competitor fills the queue of one direction, while a handover lengthens both.
-    pub fn detect_longer_path(&mut self, rtt: f64, delays: Delays) -> bool {
-        let (Some(old_rtt), Some((sample, old_delay))) = (self.rtt_before_pause.take(), self.reference) else {
-            return false;
-        };
-        let rise = subtract_delays(delays.min, sample);
-        let reverse_rise = rtt - old_rtt - (old_delay + rise) - f64::from(delays.latest_above_min) * 1e-6;
-        let is_longer = rise > MAX_ROUTE_CHANGE.max(old_rtt) && reverse_rise > rise / 2.0;
+    /// Called before [`Self::record_report`]. Returns whether the path has become much longer, and then takes `delays` as
+    /// the base. A competitor fills the queue of one direction, while a handover lengthens both. The new delay must have
+    /// appeared during a pause, or be constant.
+    pub fn detect_longer_path(&mut self, now: Instant, record: &SentRecord, delays: Delays, capacity: f64) -> bool {
+        let has_paused = std::mem::take(&mut self.has_paused);
+        let Some((sample, old_delay)) = self.reference else { return false };
+        let (rise, rtt) = (subtract_delays(delays.min, sample), (now - record.sent_at).as_secs_f64());
+        let delay = old_delay + rise;
+        if (delay - self.constant.0).abs() > FLAT_RANGE / 2.0 {
+            self.constant = (delay, record.sent_at);
+        }
+        let is_constant = delay > MAX_ROUTE_CHANGE && record.sent_at - self.constant.1 > MIN_CONSTANT_TIME;
+        // On a narrow link, the session's own traffic can queue that much in both directions.
+        let is_sudden = has_paused && rise > MAX_ROUTE_CHANGE.max(self.normal_rtt) && capacity > 6.0 * MIN_RATE;
+        let reverse_rise = rtt - self.normal_rtt - delay - f64::from(delays.latest_above_min) * 1e-6;
+        let is_longer = (is_sudden || is_constant) && reverse_rise > delay / 2.0;
         if is_longer {
             (self.reference, self.observation) = (None, None);
             self.stop_competing();
@@ -214,6 +230,9 @@ impl Baseline {
         let mut delay = self.reference.map(measure).filter(is_possible).unwrap_or(0.0);
         let threshold = STANDING_TARGETS * estimator.get_standing_target() + self.port_delay;
         self.min_delay = self.min_delay.min(delay);
+        if delay < MAX_ROUTE_CHANGE {
+            self.normal_rtt = estimator.path_rtt;
+        }
         if record.sent_at >= self.drain_end && self.is_drain_result_due {
             let is_timely = self.is_drain_common && record.sent_at - self.drain_end < MAX_PROBE_LATENESS;
             let is_falling = (threshold..MIN_REMAINING_FRACTION * self.probe_delay).contains(&delay);

@@ -512,8 +512,7 @@ impl RateController {
         let (rtt, in_flight_bytes) = ((now - record.sent_at).as_secs_f64(), self.count_in_flight_bytes());
         let delay = match delays {
             Some(delays) => {
-                // On a narrow link, the session's own traffic can queue that much in both directions.
-                if self.estimator.get_capacity() > 6.0 * MIN_RATE && self.baseline.detect_longer_path(rtt, delays) {
+                if self.baseline.detect_longer_path(now, record, delays, self.estimator.get_capacity()) {
                     self.estimator.path_rtt = rtt;
                     self.estimator.restart(false);
                 }

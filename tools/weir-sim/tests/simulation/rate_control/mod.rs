@@ -224,10 +224,9 @@ fn measure_download_time(simulation: &mut Simulation, client: HostId) -> Result<
     Ok(simulation.now() - start)
 }
 
-/// `journal/continuous-integration.md` derives the limit of this open bug.
 #[test]
 fn a_handover_to_a_long_path_is_not_taken_for_a_queue() {
-    assert_failure_count(0..60, 9, "the download took", |seed| {
+    assert_failure_count(0..60, 1, "the download took", |seed| {
         let (idle_seconds, has_earlier_transfer) = [(0, false), (3, false), (0, true), (3, true)][seed as usize % 4];
         let (mut simulation, client) = start_simulation(create_topology(6), seed)?;
         simulation.expectation = Expectation::Safety;
