@@ -6,7 +6,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use super::ConnectionSet;
+use super::{ConnectionSet, connections::RENO_CONNECTION_COUNT};
 use crate::{
     Instant,
     link::{
@@ -47,6 +47,15 @@ impl KernelState {
     pub fn prefers_cubic(&self) -> bool {
         !self.is_in_slow_start && self.rtt.as_secs_f64() > LONG_RTT
     }
+}
+
+/// How far a connection follows the window that its kernel reports.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum WindowLimit {
+    Overcommitted,
+    Exact,
+    /// No further than Reno's rules allow.
+    Reno,
 }
 
 /// A late record. It is lost unless the kernel knows that it has only been held back.
@@ -155,7 +164,7 @@ impl Ledger {
     }
 
     /// Without a `state`, a late record is a lost one.
-    fn apply_kernel_state(&mut self, now: Instant, state: Option<KernelState>, is_cautious: bool) -> Loss {
+    fn apply_kernel_state(&mut self, now: Instant, state: Option<KernelState>, limit: WindowLimit) -> Loss {
         let mut late_record = self.late_record.take();
         self.has_kernel_state = state.is_some();
         let packet_count = state.map(|state| {
@@ -176,8 +185,8 @@ impl Ledger {
         }
         if let Some(state) = state {
             // A slow start sends in bursts, so a record beyond the window would wait for up to an RTT.
-            let gain = if state.is_in_slow_start || is_cautious { 1.0 } else { OVERCOMMITMENT };
-            let max_window = if is_cautious { self.window } else { f64::INFINITY };
+            let gain = if state.is_in_slow_start || limit != WindowLimit::Overcommitted { 1.0 } else { OVERCOMMITMENT };
+            let max_window = if limit == WindowLimit::Reno { self.window } else { f64::INFINITY };
             self.window = (gain * state.window_bytes as f64 / SEGMENT_SIZE).min(max_window).max(MIN_WINDOW);
         }
         Loss { first_record: late_record.map(|late| late.record), packet_count }
@@ -343,9 +352,18 @@ impl BulkSender {
         state: Option<KernelState>,
         is_competing: bool,
     ) -> Loss {
-        // A keystroke must find room in its kernel's window, and a competing link must not take BBR's share.
-        let is_cautious = connection == Connection::Interactive || is_competing;
-        self.ledgers[connection.index()].apply_kernel_state(now, state, is_cautious)
+        let limit = match connection {
+            // A keystroke must find room in its kernel's window.
+            Connection::Interactive => WindowLimit::Reno,
+            _ if !is_competing => WindowLimit::Overcommitted,
+            // At a long RTT, Reno's growth is no match for a competitor's CUBIC.
+            Connection::Bulk(..RENO_CONNECTION_COUNT) if state.is_some_and(|it| it.prefers_cubic()) => {
+                WindowLimit::Exact
+            }
+            // A competing link must not take BBR's share.
+            Connection::Bulk(_) => WindowLimit::Reno,
+        };
+        self.ledgers[connection.index()].apply_kernel_state(now, state, limit)
     }
 
     pub fn release_memory(&mut self) {

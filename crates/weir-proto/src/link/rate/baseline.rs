@@ -17,11 +17,15 @@ use crate::{Instant, wire::Delays};
 const DRAIN_PERIOD: Duration = Duration::from_secs(4);
 /// The base of an idle link rises by this much per second, which covers the drift between two clocks.
 pub(super) const DRIFT: f64 = 0.0001;
-/// A delay of this many times the target is standing if it lasts for `OBSERVATION_TIME` after the bytes in flight
-/// have fallen to `BACKOFF_FRACTION`.
+/// A delay of this many times the target is standing if the bytes in flight have fallen to `BACKOFF_FRACTION`, and it then
+/// falls by less than `MIN_DRAIN_SLOPE` seconds per second for `OBSERVATION_TIME`.
 const STANDING_TARGETS: f64 = 1.5;
-const BACKOFF_FRACTION: f64 = 0.4;
-const OBSERVATION_TIME: f64 = 0.85;
+const BACKOFF_FRACTION: f64 = 0.6;
+const MIN_DRAIN_SLOPE: f64 = 0.03;
+const OBSERVATION_TIME: f64 = 0.5;
+/// TCP raises a queue until it overflows. A shorter one than this without a loss in `LOSS_MEMORY` is that of other links.
+const MIN_LOSSLESS_FOREIGN_DELAY: f64 = 0.06;
+const LOSS_MEMORY: Duration = Duration::from_secs(15);
 /// Delays within this range are constant.
 const FLAT_RANGE: f64 = 0.003;
 /// A long delay in both directions is the path's once it has been constant for this long.
@@ -34,6 +38,8 @@ const SLOW_PACKET_TIME: f64 = 0.02;
 /// A competing link tolerates this many times the queue that the others hold without it, and at most `MAX_ADDED_DELAY`
 /// more than the last common drain has left.
 const COMPETING_GAIN: f64 = 4.0;
+/// A competing link's queue changes too fast to be predicted, so its drain lasts for 1.2 times that queue and this long.
+const DRAIN_MARGIN: f64 = 0.036;
 /// A record that leaves this long after a drain meets the queue that other links have refilled.
 const MAX_PROBE_LATENESS: Duration = Duration::from_millis(100);
 /// A competing link's drain goes on while each probe finds less than this fraction of the queue that the last one did.
@@ -75,11 +81,19 @@ pub(super) fn subtract_delays(first: u32, second: u32) -> f64 {
 #[derive(Debug, Clone, Copy)]
 struct Observation {
     started_at: Instant,
+    /// The delay at `started_at`.
+    first: f64,
     min: f64,
     max: f64,
     max_rise: f64,
     /// The longest spacing of two records that were sent together.
     max_spacing: f64,
+}
+
+impl Observation {
+    fn new(started_at: Instant, first: f64) -> Self {
+        Self { started_at, first, min: f64::INFINITY, max: 0.0, max_rise: 0.0, max_spacing: 0.0 }
+    }
 }
 
 #[derive(Debug, Default)]
@@ -88,8 +102,10 @@ pub(super) struct Baseline {
     reference: Option<(u32, f64)>,
     updated_at: Option<Instant>,
     /// The bytes in flight when the queue was last within its limit.
-    normal_in_flight: f64,
+    pub normal_in_flight: f64,
     normal_at: Instant,
+    /// When the link last lost a record.
+    pub lost_at: Instant,
     observation: Option<Observation>,
     /// The queue that other traffic holds, or 0.
     pub foreign_delay: f64,
@@ -106,6 +122,8 @@ pub(super) struct Baseline {
     next_drain_at: Instant,
     drain_end: Instant,
     is_drain_result_due: bool,
+    /// When the last drain's result arrived.
+    resumed_at: Instant,
     is_drain_common: bool,
     /// The queue that the drain's last probe has met, or that at its start.
     probe_delay: f64,
@@ -133,6 +151,18 @@ impl Baseline {
     /// Whether the link must send only one record after its drain, so that it does not refill the queue for the others.
     pub fn is_checking_competitor(&self) -> bool {
         self.is_competing() && self.is_drain_common && self.is_drain_result_due
+    }
+
+    /// Whether a competing link has paused for a drain between sending `previous` and `record`.
+    pub fn has_drained_between(&self, previous: &SentRecord, record: &SentRecord) -> bool {
+        self.is_competing()
+            && record.sent_at >= self.drain_end
+            && (self.is_drain_result_due || previous.sent_at < self.resumed_at)
+    }
+
+    /// `record` has arrived without a usable delay. If it was a drain's probe, the link does not wait for another one.
+    pub fn cancel_probe(&mut self, record: &SentRecord) {
+        self.is_drain_common &= record.sent_at < self.drain_end;
     }
 
     fn stop_competing(&mut self) {
@@ -196,16 +226,15 @@ impl Baseline {
     pub fn start_due_drain(&mut self, now: Instant, estimator: &Estimator) -> Option<f64> {
         (now >= self.next_drain_at).then(|| {
             let get_next_multiple = |period| (now + Duration::from_micros(1)).round_up(period);
+            self.probe_delay = estimator.queue_delay.max(self.foreign_delay);
             let (started_at, queue_delay) = if self.is_competing() {
-                // Its queue changes too fast to be predicted, so it waits for all that is in flight.
-                (get_next_multiple(DRAIN_PERIOD) - DRAIN_PERIOD, 1.2 * estimator.get_rtt())
+                (get_next_multiple(DRAIN_PERIOD) - DRAIN_PERIOD, 1.2 * self.probe_delay + DRAIN_MARGIN)
             } else if self.is_crowded {
                 (now, estimator.queue_delay + 0.8 * self.port_delay)
             } else {
                 // A connector's port drains a longer queue by itself.
                 (now, estimator.queue_delay + self.port_delay.min(MAX_ROUTE_CHANGE) / 2.0)
             };
-            self.probe_delay = estimator.queue_delay.max(self.foreign_delay);
             let duration = Duration::from_secs_f64(queue_delay + 3.0 * estimator.get_target()).min(DRAIN_PERIOD / 2);
             (self.drain_end, self.is_drain_result_due) = (started_at + duration, true);
             self.is_drain_common = get_next_multiple(2 * DRAIN_PERIOD) - now > DRAIN_PERIOD;
@@ -240,7 +269,7 @@ impl Baseline {
                 // The drain lasts for another probe.
                 (self.drain_end, self.probe_delay) = (now, delay);
             } else {
-                self.is_drain_result_due = false;
+                (self.is_drain_result_due, self.resumed_at) = (false, now);
                 delay = self.record_drain(now, delay, is_timely, estimator);
             }
         }
@@ -257,18 +286,16 @@ impl Baseline {
             if record.train_bytes > 0 {
                 observation.max_spacing = observation.max_spacing.max(f64::from(delays.latest_above_min) * 1e-6);
             }
-            let duration = OBSERVATION_TIME.max(2.0 * estimator.get_round());
-            if (record.sent_at - observation.started_at).as_secs_f64() > duration && has_earlier_report {
-                delay = self.finish_observation(now, delay);
+            let age = (record.sent_at - observation.started_at).as_secs_f64();
+            if age > OBSERVATION_TIME.max(estimator.get_round()) && has_earlier_report {
+                if delay < observation.first - MIN_DRAIN_SLOPE * age {
+                    *observation = Observation { min: delay, max: delay, ..Observation::new(record.sent_at, delay) };
+                } else {
+                    delay = self.finish_observation(now, delay);
+                }
             }
         } else if in_flight_bytes <= (BACKOFF_FRACTION * self.normal_in_flight).max(3.0 * PACKET) {
-            self.observation = Some(Observation {
-                started_at: record.sent_at,
-                min: f64::INFINITY,
-                max: 0.0,
-                max_rise: 0.0,
-                max_spacing: 0.0,
-            });
+            self.observation = Some(Observation::new(record.sent_at, delay));
         }
         self.reference = Some((delays.min, delay));
         delay
@@ -280,6 +307,9 @@ impl Baseline {
         if max - min < FLAT_RANGE && delay < MAX_ROUTE_CHANGE {
             self.min_delay = 0.0;
             return delay - min;
+        }
+        if max < MIN_LOSSLESS_FOREIGN_DELAY && now - self.lost_at > LOSS_MEMORY {
+            return delay;
         }
         // TCP's queue also rises between the rare records of a starved link. A fade would have ended by now.
         let is_lasting = max_spacing > 0.0 && now - self.normal_at > DRAIN_PERIOD;

@@ -50,6 +50,8 @@ pub(super) struct LossSample {
     pub path_rtt: f64,
     /// It is 0 until the first flight has arrived.
     pub delivered_rate: f64,
+    /// The bytes in flight before the link backed off from the queue.
+    pub normal_in_flight: f64,
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -109,7 +111,11 @@ impl Crowding {
             return true;
         }
         let (delay, flight_bytes) = (latest.min(confirming_delay), sample.delivered_rate * (sample.path_rtt + latest));
-        let is_sudden = delay >= LONG_DELAY && flight_bytes < MAX_SMALL_FLIGHT && self.may_be_own_queue(now);
+        // A link with a larger flight can back off under its own controller, and has more likely met TCP than a crowd.
+        if flight_bytes.max(sample.normal_in_flight) >= MAX_SMALL_FLIGHT {
+            return false;
+        }
+        let is_sudden = delay >= LONG_DELAY && self.may_be_own_queue(now);
         let is_lasting =
             self.loss_score >= LASTING_LOSS_SCORE && (delay >= MIN_OVERFLOWING_DELAY || flight_bytes < MAX_TINY_FLIGHT);
         if (is_sudden && !self.is_cpu_saturated) || is_lasting {
@@ -180,8 +186,10 @@ mod tests {
             crowding.record_cpu_use(step >= first_saturated_step);
             crowding.record_report(get_time(step), PACKET, 0.2);
             if step % loss_interval == 2 {
-                crowding
-                    .record_loss(get_time(step), LossSample { kernel_rtt: None, path_rtt: 0.001, delivered_rate: 4e4 });
+                crowding.record_loss(
+                    get_time(step),
+                    LossSample { kernel_rtt: None, path_rtt: 0.001, delivered_rate: 4e4, normal_in_flight: 0.0 },
+                );
             }
         }
         crowding.get_rate().is_some()

@@ -11,6 +11,8 @@ pub(super) const MIN_ROUND: f64 = 0.02;
 const MIN_GAIN: f64 = 0.1;
 /// A competing link may send this much per RTT, whatever it has delivered. More would let a crowd overflow its queue.
 const MIN_COMPETING_BYTES: f64 = 4.0 * PACKET;
+/// Otherwise its rate is at most this many times the delivered one. A higher lead sends the kernels' windows in bursts.
+const MAX_COMPETING_LEAD: f64 = 1.4;
 /// A queue is corrected over at least this part of a round, which is longer than the time between two reports.
 const MIN_CORRECTION_FRACTION: f64 = 0.3;
 /// The estimate is averaged over this many rounds, and the delivered rate over one.
@@ -286,7 +288,8 @@ impl Estimator {
         }
         if self.allowance > 0.0 && excess < target {
             // Only the kernels' windows limit a competing link.
-            self.rate = self.rate.min(2.0 * self.delivered_rate).max(MIN_COMPETING_BYTES / self.get_rtt());
+            self.rate =
+                self.rate.min(MAX_COMPETING_LEAD * self.delivered_rate).max(MIN_COMPETING_BYTES / self.get_rtt());
             self.growth = 1.0;
         }
         self.rate = self.rate.min(CAP_LEAD * max_rate).clamp(MIN_RATE, MAX_RATE);

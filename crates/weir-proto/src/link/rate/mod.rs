@@ -435,6 +435,7 @@ impl RateController {
             // Reports that look like retransmissions let the estimate take in a full queue.
             path_rtt: self.estimator.path_rtt.min(self.pings.rtt.as_secs_f64()),
             delivered_rate: if is_measured { self.estimator.delivered_rate } else { 0.0 },
+            normal_in_flight: self.baseline.normal_in_flight,
         }
     }
 
@@ -464,6 +465,7 @@ impl RateController {
             return;
         }
         self.loss_limit.count_loss();
+        self.baseline.lost_at = now;
         let was_capped = self.is_capped(now);
         // A competing link leaves the response to its kernels, and one at a full port to the port's controller.
         if !self.is_competing()
@@ -530,8 +532,11 @@ impl RateController {
                     && !self.is_cpu_busy();
                 delay + self.reverse_queue.record_report(now, sample, may_test) - self.get_slack()
             }
-            // The RTT includes the other direction's queue, so it can only show that this one has become shorter.
-            None => self.estimator.queue_delay.min(rtt - self.estimator.path_rtt),
+            None => {
+                self.baseline.cancel_probe(record);
+                // The RTT includes the other direction's queue, so it can only show that this one has become shorter.
+                self.estimator.queue_delay.min(rtt - self.estimator.path_rtt)
+            }
         };
         // A step of delay that a kernel may have caused counts once the next report confirms it.
         let is_step = may_be_held && delay > self.estimator.queue_delay + MIN_STEP * self.estimator.get_round();
@@ -542,13 +547,19 @@ impl RateController {
             self.loss_limit.lift_cap();
         }
         self.estimator.allowance = self.baseline.get_allowance();
+        let byte_count = (record.end_offset - previous.end_offset) as f64;
+        // A competing rate follows the delivered one, so a pause that counted as service time would halve it in each round.
+        let max_interval = match self.baseline.has_drained_between(&previous, record) {
+            true => byte_count / self.estimator.delivered_rate,
+            false => f64::INFINITY,
+        };
         let sample = estimator::Sample {
             rtt,
             queue_delay: delay,
             latest_delay: delay + delays.map_or(0.0, |it| f64::from(it.latest_above_min) * 1e-6),
             max_rise: delays.filter(|_| !may_be_held).map(|it| f64::from(it.max_rise) * 1e-6),
-            interval: (record.sent_at - previous.sent_at).as_secs_f64(),
-            byte_count: (record.end_offset - previous.end_offset) as f64,
+            interval: (record.sent_at - previous.sent_at).as_secs_f64().min(max_interval),
+            byte_count,
             train_bytes: if delays.is_some() { record.train_bytes.into() } else { 0.0 },
             was_backlogged: record.underuse_count == previous.underuse_count,
             was_limited: (record.sent_at - self.limited_at).as_secs_f64() < self.estimator.get_round()

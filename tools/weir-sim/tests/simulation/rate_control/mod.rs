@@ -2,6 +2,7 @@
 //! The limits are well outside what single links show, so that a failure means a defect and not a seed.
 
 mod access_link;
+mod competition;
 mod kept_rate;
 mod start;
 
