@@ -101,7 +101,9 @@ impl Base {
 struct Member {
     relay: Name,
     base: Option<Base>,
+    /// The link's own minimum follows a longer route late, so `rtt` is at least `lowest_rtt` plus that route's delay.
     rtt: f64,
+    lowest_rtt: f64,
     demand: Demand,
     /// The latest sample's time and queueing delay.
     sampled_at: Instant,
@@ -179,7 +181,19 @@ impl Default for Bottleneck {
 impl Bottleneck {
     pub fn add_member(&mut self, relay: Name) -> usize {
         let (base, rtt, demand, sampled_at, delay, active_until, lost_at, lost_count) = Default::default();
-        self.members.insert(Member { relay, base, rtt, demand, sampled_at, delay, active_until, lost_at, lost_count })
+        let lowest_rtt = f64::INFINITY;
+        self.members.insert(Member {
+            relay,
+            base,
+            rtt,
+            lowest_rtt,
+            demand,
+            sampled_at,
+            delay,
+            active_until,
+            lost_at,
+            lost_count,
+        })
     }
 
     pub fn remove_member(&mut self, key: usize) {
@@ -211,7 +225,9 @@ impl Bottleneck {
 
     /// `delay` is one way, in microseconds, with the offset between the clocks.
     pub fn record_ping(&mut self, now: Instant, key: usize, delay: u32, rtt: Duration) -> Allocation {
-        self.members[key].rtt = rtt.as_secs_f64();
+        let member = &mut self.members[key];
+        member.lowest_rtt = member.lowest_rtt.min(rtt.as_secs_f64());
+        member.rtt = rtt.as_secs_f64().max(member.lowest_rtt + 2.0 * self.competition.get_route_delay());
         let delay = self.measure_delay(now, key, delay);
         if !self.competition.is_alone() {
             // Links that yield report too rarely.

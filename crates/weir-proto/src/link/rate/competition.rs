@@ -33,9 +33,11 @@ const COMPETITOR_MEMORY: Duration = Duration::from_secs(15);
 const NORMAL_RATE_MEMORY: f64 = 20.0;
 /// Delays within this range are constant.
 const FLAT_RANGE: f64 = 0.003;
-/// A longer constant delay may be CUBIC's plateau, and is the route's only after `ROUTE_CHANGE_TIME`.
+/// A longer constant delay may be CUBIC's plateau, and is the route's only after `ROUTE_CHANGE_TIME`, or once the port
+/// has raised its rate by `MIN_FLAT_GROWTH` without changing it.
 const MAX_SUDDEN_ROUTE_CHANGE: f64 = 0.1;
 const ROUTE_CHANGE_TIME: f64 = 12.0;
+const MIN_FLAT_GROWTH: f64 = 1.4;
 const MAX_ROUTE_ERROR: f64 = 0.01;
 
 /// What the port knows at one step. Times are in seconds and rates in bytes per second.
@@ -105,6 +107,8 @@ enum Phase {
     Competing {
         started_at: Instant,
         foreign_delay: f64,
+        /// The rate at `started_at`, for as long as the delay has been constant and nothing has been lost.
+        flat_rate: Option<f64>,
     },
 }
 
@@ -168,7 +172,9 @@ impl Competition {
                 true => self.classify_standing_delay(now, step, observation),
                 false => Phase::Yielding(observation),
             },
-            Phase::Competing { started_at, foreign_delay } => {
+            Phase::Competing { started_at, foreign_delay, flat_rate } => {
+                let flat_rate =
+                    flat_rate.filter(|_| (delay - foreign_delay).abs() < MAX_ROUTE_ERROR / 2.0 && !step.has_loss_burst);
                 let is_too_long = delay > foreign_delay + (MAX_ADDED_GAIN * foreign_delay).min(MAX_ADDED_DELAY);
                 self.competed_at = Some(now);
                 if is_too_long {
@@ -179,10 +185,13 @@ impl Competition {
                 } else if self.competing_rate < MAX_LEAD * step.delivered_rate {
                     self.competing_rate *= GROWTH.powf(step.interval / (step.feedback_time + delay));
                 }
-                if is_too_long || (now - started_at).as_secs_f64() > COMPETING_TIME {
+                if flat_rate.is_some_and(|rate| self.competing_rate.min(step.delivered_rate) > MIN_FLAT_GROWTH * rate) {
+                    self.competed_at = None;
+                    self.accept_route(now, foreign_delay.min(delay), step.delivered_rate)
+                } else if is_too_long || (now - started_at).as_secs_f64() > COMPETING_TIME {
                     Phase::Yielding(Observation::new(now, self.competing_rate))
                 } else {
-                    Phase::Competing { started_at, foreign_delay: foreign_delay.min(delay) }
+                    Phase::Competing { started_at, foreign_delay: foreign_delay.min(delay), flat_rate }
                 }
             }
         };
@@ -204,6 +213,10 @@ impl Competition {
         now - drained_at > MAX_QUEUE_AGE
     }
 
+    pub fn get_route_delay(&self) -> f64 {
+        self.route_delay
+    }
+
     /// Returns the part of `delay` that a longer route explains. A route's delay cannot fall, and a queue's can.
     pub fn update_route_delay(&mut self, delay: f64) -> f64 {
         self.route_delay = if delay < self.route_delay - MAX_ROUTE_ERROR { 0.0 } else { self.route_delay.min(delay) };
@@ -219,15 +232,20 @@ impl Competition {
         if (is_flat && delay < MAX_SUDDEN_ROUTE_CHANGE && !self.has_recent_competitor(now))
             || (now - self.standing.1).as_secs_f64() > ROUTE_CHANGE_TIME
         {
-            (self.route_delay, self.standing.1, self.drained_at) = (self.route_delay + window.min, now, Some(now));
-            self.competing_rate = self.competing_rate.max(self.normal_rate);
-            self.final_rate = Some(window.earlier_rate);
-            return Phase::Alone;
+            return self.accept_route(now, window.min, window.earlier_rate);
         }
         if !self.has_competitor() {
             let fraction = (MAX_ADDED_DELAY / (MAX_ADDED_DELAY + delay)).min(0.5);
             self.competing_rate = (fraction * step.peak_rate).max(step.min_rate);
         }
-        Phase::Competing { started_at: now, foreign_delay: delay }
+        Phase::Competing { started_at: now, foreign_delay: delay, flat_rate: Some(self.competing_rate) }
+    }
+
+    /// Adds `delay` to the route's. `own_rate` is one that the port has delivered.
+    fn accept_route(&mut self, now: Instant, delay: f64, own_rate: f64) -> Phase {
+        (self.route_delay, self.standing.1, self.drained_at) = (self.route_delay + delay, now, Some(now));
+        self.competing_rate = self.competing_rate.max(self.normal_rate);
+        self.final_rate = Some(own_rate);
+        Phase::Alone
     }
 }
