@@ -224,6 +224,7 @@ impl Client {
             has_undelivered_data: session.has_undelivered_data(),
             bulk_delivered_at: session.throughput.get_bulk_progress_time(now, session.rtt()),
             is_transfer_steady: session.throughput.is_near_peak(),
+            has_paced_flow: session.throughput.is_running(now, session.rtt()),
             has_good_transfer: session.throughput.is_transfer_healthy(now, session.rtt())
                 && !shedding_relay.is_some_and(|relay| self.may_limit_rate(relay)),
         };

@@ -77,6 +77,8 @@ pub(super) struct Circumstances {
     pub bulk_delivered_at: Option<Instant>,
     /// That transfer's rate is near its peak, which a relay that has started to lose packets would not allow.
     pub is_transfer_steady: bool,
+    /// A transfer or a stream such as video keeps a paced lane in use.
+    pub has_paced_flow: bool,
 }
 
 impl Circumstances {
@@ -212,9 +214,10 @@ impl MovePolicy {
         alternatives: &[Condition<'_>],
         context: Circumstances,
     ) -> Option<Decision> {
-        let factor = context
-            .get_costly_progress_time(preferred, self.shared_loss.is_running(now))
-            .map_or(1, |_| TRANSFER_MASKED_FACTOR);
+        // A move cannot escape the access link's losses, and restarts a flow on a link that knows nothing of them.
+        let is_futile = self.shared_loss.is_running(now) && context.has_paced_flow;
+        let is_costly = context.get_costly_progress_time(preferred, self.shared_loss.is_running(now)).is_some();
+        let factor = if is_futile || is_costly { TRANSFER_MASKED_FACTOR } else { 1 };
         let is_lossless = |it: &&Condition<'_>| {
             it.history.masked_count >= (factor * MAX_MASKED_COUNT) << u8::from(it.history.loss.is_running(now))
                 && !it.is_suspect()
@@ -227,7 +230,9 @@ impl MovePolicy {
         // A stall may come from the access link, so its moves are spaced too. Only the first alternative has been compared.
         let (reason, spacing, candidate_count) = match self.evidence.stalled_lane.take() {
             Some(lane) => (MoveReason::Stalled(lane), threshold.min(MAX_WAIT), usize::MAX),
-            None if self.evidence.excess_delay >= threshold => (MoveReason::Slower, threshold, 1),
+            None if self.evidence.excess_delay >= threshold * if is_futile { factor.into() } else { 1 } => {
+                (MoveReason::Slower, threshold, 1)
+            }
             None => return None,
         };
         self.evidence.excess_delay = self.evidence.excess_delay.min(LOSS_DELAY);

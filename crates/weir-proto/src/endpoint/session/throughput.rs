@@ -57,6 +57,11 @@ impl ThroughputMeter {
         Some(self.bulk_delivered_at).filter(|&time| now - time < MAX_DELIVERY_GAP_RTTS * rtt)
     }
 
+    /// Whether bytes have been delivered for over a period, and still are.
+    pub fn is_running(&self, now: Instant, rtt: Duration) -> bool {
+        self.rate > 0.0 && self.get_period_age(now, rtt).is_some()
+    }
+
     /// Whether the last complete period has had most of the transfer's highest rate.
     pub fn is_near_peak(&self) -> bool {
         self.rate >= NEAR_PEAK_FRACTION * self.peak_rate
