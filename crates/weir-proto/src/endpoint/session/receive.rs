@@ -162,6 +162,7 @@ impl Engine {
                 if lane != Lane::Interactive {
                     channel.window.apply_ack(now, received, rtt, is_saturated);
                     channel.window.measure_backlog(now, received, channel.sender.end());
+                    session.interactive_allowance.pacer.record_paced_delivery(now, added_count as usize);
                     if self.is_client {
                         session.throughput.record_delivery(now, added_count, rtt);
                     }

@@ -27,6 +27,10 @@ const MAX_RTT_FRACTION: f64 = 0.125;
 const OVERLOAD_RTT_FRACTION: f64 = 0.2;
 /// In bytes per second. It covers a key that repeats every 30 ms.
 const TYPING_RATE: f64 = 2000.0;
+/// Batches at the longest interval, with their copies, cannot fill a link that has delivered this many bytes per second
+/// within `FAST_MEMORY`. Late replies then come from degraded relays, which only the interactive lane bypasses at once.
+const FAST_RATE: f64 = 64_000.0;
+const FAST_MEMORY: Duration = Duration::from_secs(30);
 const OVERLOAD_HOLD_TIME: Duration = Duration::from_secs(4);
 /// The replies that one retransmission releases arrive within this many seconds of each other.
 const BURST_GAP: f64 = 0.002;
@@ -55,6 +59,8 @@ pub(super) struct WritePacer {
     is_saturated: bool,
     typing_tokens: TokenBucket,
     overloaded_until: Instant,
+    delivery_tokens: TokenBucket,
+    fast_until: Instant,
 }
 
 impl Default for WritePacer {
@@ -71,6 +77,8 @@ impl Default for WritePacer {
             is_saturated: false,
             typing_tokens: TokenBucket::new(TYPING_RATE, TYPING_RATE),
             overloaded_until: Instant::ZERO,
+            delivery_tokens: TokenBucket::new(FAST_RATE, FAST_RATE),
+            fast_until: Instant::ZERO,
         }
     }
 }
@@ -105,11 +113,20 @@ impl WritePacer {
     pub fn record_demand(&mut self, now: Instant, size: usize) -> bool {
         let is_typing = self.typing_tokens.refill(now) >= size;
         self.typing_tokens.spend(if is_typing { size } else { 0 });
-        let is_overload = self.is_saturated && !is_typing;
+        let is_overload = self.is_saturated && !is_typing && now >= self.fast_until;
         if is_overload {
             self.overloaded_until = now + OVERLOAD_HOLD_TIME;
         }
         is_overload || (self.is_saturated && self.is_overloaded())
+    }
+
+    /// The far end has acknowledged `size` bytes of a paced lane.
+    pub fn record_paced_delivery(&mut self, now: Instant, size: usize) {
+        if self.delivery_tokens.refill(now) >= size {
+            self.delivery_tokens.spend(size);
+        } else {
+            self.fast_until = now + FAST_MEMORY;
+        }
     }
 
     /// Acts as if a sample had shown a long queue.
@@ -199,6 +216,19 @@ mod tests {
             now = now + Duration::from_millis(700);
             (0..=14).for_each(|index| pacer.record_sample(now, 0, Duration::from_millis(1400 - 50 * index)));
             assert!(!pacer.is_active());
+        }
+    }
+
+    #[test]
+    fn small_writes_do_not_overload_a_link_that_has_recently_been_fast() {
+        for (size, expected_overload) in [(2000, true), (20_000, false)] {
+            let (mut pacer, mut now) = (WritePacer::default(), Instant::ZERO);
+            for _ in 0..20 {
+                now = now + Duration::from_millis(100);
+                pacer.record_paced_delivery(now, size);
+            }
+            pacer.saturate();
+            assert_eq!(pacer.record_demand(now, 3000), expected_overload, "size = {size}");
         }
     }
 
