@@ -36,6 +36,8 @@ const PANEL_SIZE: usize = 6;
 const MAX_PROBES_PER_TICK: usize = 16;
 /// Once a link is degraded, this rate makes its recovery take about 30 s.
 const DEGRADED_PROBE_INTERVAL: Duration = Duration::from_millis(500);
+/// A report of loss drives away the traffic that has shown it, so it lasts until the probes can show that loss instead.
+const IDLE_LOSS_LIFETIME: Duration = Duration::from_secs(10);
 /// Longer than a redial takes, so that a link that keeps failing keeps its record.
 const RECORD_LIFETIME: Duration = Duration::from_secs(30);
 
@@ -106,6 +108,8 @@ struct Record {
     next_index: usize,
     sampled_at: Instant,
     probed_at: Instant,
+    /// When the link last carried paced traffic.
+    busy_at: Instant,
     /// Some sample is late, so the link is probed.
     is_suspect: bool,
     /// The worst sample. It rises before the tail does, so a delay that all relays have is normal before any is judged by it.
@@ -127,6 +131,7 @@ impl Record {
             delays_ms,
             next_index,
             sampled_at: now,
+            busy_at: now,
             probed_at,
             is_suspect,
             peak_ms: 0,
@@ -160,7 +165,12 @@ impl Record {
         }
         let rate = link.bytes_per_second;
         // The estimate of loss stops at its last value when the transfers end.
-        let loss_permille = if rate > 0 { (link.lost_bytes_per_second * 1000.0 / rate as f64) as u16 } else { 0 };
+        self.busy_at = if rate > 0 { now } else { self.busy_at };
+        let loss_permille = match rate {
+            0 if now - self.busy_at < IDLE_LOSS_LIFETIME => self.impairment.loss_permille,
+            0 => 0,
+            _ => (link.lost_bytes_per_second * 1000.0 / rate as f64) as u16,
+        };
         let is_lossy = passes_threshold(loss_permille, self.impairment.loss_permille > 0, LOSS_THRESHOLDS_PERMILLE);
         self.impairment.loss_permille = if is_lossy { loss_permille } else { 0 };
         self.waiting_count = (rate > 0).then_some(link.waiting_count);
