@@ -151,6 +151,21 @@ fn a_sites_queue_is_short_10_seconds_after_another_programs_transfer() -> TestRe
 }
 
 #[test]
+fn a_sites_queue_is_short_10_seconds_after_its_route_has_become_longer() -> TestResult {
+    for (seed, delay_ms) in (0..).zip([90, 130, 170, 220]) {
+        let link: LinkConfig = "rate=5 delay=12 queue=200".parse().unwrap();
+        let (mut simulation, location) = start_site(create_site(6), 1, link, seed % 2 == 1, seed);
+        measure_shares(&mut simulation, seed % 2 == 1, location)?;
+        let connector = simulation.topology().select_hosts(Role::Connector)[0];
+        simulation.update_port(connector, |_| link.with_delay(millis(delay_ms)));
+        simulation.run_for(seconds(10))?;
+        let longest = measure_longest_queue(&mut simulation, location)?;
+        assert!(longest < millis(150), "the queue reached {longest:?} with delay_ms = {delay_ms}");
+    }
+    Ok(())
+}
+
+#[test]
 fn heartbeats_and_downloads_do_not_fill_the_long_queue_of_a_narrow_site() -> TestResult {
     for seed in 0..6 {
         let mut topology = create_site(6);

@@ -44,3 +44,13 @@ fn check_small_writes(stream_count: u64, seed: u64) -> TestResult {
 fn small_writes_at_128_kbit_s_rarely_interrupt_a_stream() {
     assert_failure_count(1..=48, 3, "no fault touched", |seed| check_small_writes(1 + seed / 2 % 3, seed));
 }
+
+/// Open bugs. Each test is expected to fail.
+mod known_issues {
+    /// They offer four times the link's rate. About half of the seeds fail.
+    #[test]
+    #[should_panic(expected = "no fault touched")]
+    fn thirty_streams_of_small_writes_at_128_kbit_s_interrupt_no_stream() {
+        (1..=24).try_for_each(|seed| super::check_small_writes(30, seed)).unwrap_or_else(|failure| panic!("{failure}"));
+    }
+}

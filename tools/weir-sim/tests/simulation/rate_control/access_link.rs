@@ -123,3 +123,16 @@ fn a_client_that_never_stalls_has_no_margin() -> TestResult {
     }
     Ok(())
 }
+
+/// Open bugs. Each test is expected to fail.
+mod known_issues {
+    #[test]
+    #[should_panic(expected = "the acknowledgements filled the uplink")]
+    fn a_download_does_not_fill_an_uplink_of_64_kbit_s() {
+        for seed in 0..48 {
+            let links = ["rate=4 delay=350 queue=700", "rate=0.064 delay=350 queue_bytes=64000"];
+            let result = super::measure_download(links[0], links[1], false, seed).unwrap();
+            assert!(result.interruption_count == 0, "the acknowledgements filled the uplink: {result:?}");
+        }
+    }
+}

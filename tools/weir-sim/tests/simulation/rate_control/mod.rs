@@ -174,13 +174,19 @@ fn a_varying_rate_is_followed() {
     check_values(&results, |it| it.utilization, 0.75..1.01, 0.6..1.01);
 }
 
+/// A link that is dialed behind the competitors' full queue takes it for its base, in about 2% of the trials.
+/// `journal/continuous-integration.md` derives the limit of this open bug.
 #[test]
 fn a_link_beside_cubic_flows_gets_about_one_share() {
-    let results = run_trials(|trial, rng| {
+    let add_competitors = |trial: &mut LoadTrial, rng: &mut StdRng| {
         (trial.download_count, trial.upload_count, trial.seconds) = (2, 0, 60);
         (trial.competitor_count, trial.competitor_lead) = (rng.random_range(1..=3), rng.random_range(0..10));
-    });
-    check_values(&results, |it| it.goodput_share / it.competitor_share, 0.5..2.0, 0.15..3.0);
+    };
+    let results: Vec<_> = (0..96).map(|seed| run_trial(seed, add_competitors)).collect();
+    let get_ratio = |result: &LoadResult| result.goodput_share / result.competitor_share;
+    check_values(&results, get_ratio, 0.7..1.5, 0.0..3.0);
+    let starved_count = results.iter().filter(|it| get_ratio(it) < 0.15).count();
+    assert!(starved_count <= 5, "starved_count = {starved_count}");
 }
 
 /// Runs a download across a change of its path, and returns the keystrokes' p99 and the goodput's share of 5 Mbit/s.
