@@ -77,7 +77,7 @@ The code of these was behind temporary switches, and is not in the history.
 
 - **Forty clients on 2 Mbit/s** still collapse: 25% goodput, and 24% of the packets dropped. Sessions move about five times a second, and each new link
   starts with ten packets and a base from the full queue. Only the client knows that its links share a queue, and it cannot tell a relay.
-- **A lone link beside CUBIC at an RTT of 220 ms** got 0.4 to 0.6 Mbit/s of 5 on real processes, after 1.0 to 1.6. Without the removed rule, one run had 0.7, and almost nothing for 15 s. It was not traced.
+- **A lone link beside CUBIC at an RTT of 220 ms** got 0.4 to 0.6 Mbit/s of 5 on real processes, after 1.0 to 1.6. Without the removed rule, one run had 0.7, and almost nothing for 15 s. [Its causes](beside-tcp.md) have since been fixed.
   In one run each without that rule, three laptops beside CUBIC got 1.7 Mbit/s of 4, after 2.2 to 2.4, and twenty downloads through 2 Mbit/s got 56%, with 12 interruptions.
 - **From 5 Mbit/s on,** some links are crowded and others are not, and the latter get twice the rate.
 - **A lone link beside CUBIC in a queue of 1 s or more** gets 1 to 2%, as before.

@@ -75,6 +75,8 @@ The column for 9119623e is that commit with the day's first fixes, none of which
 
 Two more were converted later. Data leaves two intermittent paths within 5 s in all eight rounds: 33 of 180 seeds failed before a connector's silent links were kept, and 25 after, which is about 2% of the rounds. The test allows 8 of 192, and no end may stop reading for 5 s. Twenty downloads behind one router have 0 to 36 interruptions by seed, so the limit is on the mean of 16.
 
+The handover has since been [fixed](bugs/handover-delay.md), and its limit is 1. A link beside CUBIC flows got under 0.15 of a flow's share in 3 of 72 trials, and in 3 of 186 after [its fixes](beside-tcp.md). Its test allowed none of 12, which a rate of 5.6% passes half of the time. It now allows 5 of 96, and a narrower range for the median.
+
 The classes of known delays have limits too, over 1,200 random seeds and 64 that once failed. They had 15, 19 and 12 runs, and their limits are 19, 24 and 15. Exact sets of failing seeds had been pinned again in nine commits, once for one byte of gossip.
 
 | Option | Verdict |
