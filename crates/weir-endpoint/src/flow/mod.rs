@@ -160,10 +160,12 @@ impl SocketAdapter for FlowAdapter {
     }
 
     fn poll_write(&self, _: &mut Context<'_>, data: &[u8]) -> Poll<io::Result<usize>> {
-        let FlowState { socket, queue, decoder, paced_output, framing_sizes, .. } = &mut *self.0.lock();
+        let FlowState { socket, queue, decoder, paced_output, is_finished, framing_sizes, .. } = &mut *self.0.lock();
         decoder.decode_events(data, |event| {
             framing_sizes.received.fetch_add(HEADER_SIZE as u64, Relaxed);
             match paced_output {
+                // The stream's end waits for this queue, which a sender above the limit would never let drain.
+                Some(_) if *is_finished => _ = DROP_COUNT.fetch_add(1, Relaxed),
                 Some(output) => event.encode().into_iter().for_each(|frame| output.push_frame(Instant::now(), frame)),
                 None => socket.deliver_event(event, queue),
             }

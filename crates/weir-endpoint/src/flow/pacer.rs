@@ -87,6 +87,18 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn sender_above_the_limit_does_not_postpone_the_end_of_an_outdated_flow() {
+        let ((adapter, _receiver), mut context) = (create_flow(), Context::from_waker(Waker::noop()));
+        write_datagram(&adapter, &[0; 100]);
+        adapter.0.lock().is_finished = true;
+        for _ in 0..2 {
+            write_datagram(&adapter, &[0; 100]);
+            adapter.release_output(60);
+        }
+        assert!(matches!(adapter.poll_read(&mut context, &mut [0; 8]), Poll::Ready(Ok(0))));
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn removal_of_the_limit_keeps_the_order() {
         let (adapter, receiver) = create_flow();
         write_datagram(&adapter, b"a");
