@@ -26,7 +26,8 @@ one, then the metric. That is the order of wg-quick's rules, but no evaluation o
 ## What remains
 
 - With `rp_filter = 1`, the kernel drops the replies, since the route back to their source is the device's. There is no fallback to a withdrawn route, because that is the leak.
+- A socket is bound only if its address is captured when it connects, so a device that starts later resets the connector's open streams to its subnets. A model tester found that. Binding every socket would pin it to its link, and binding it late needs a device that drops instead of resets meanwhile. Neither was built.
 - `nss-resolve` does not read `_res`.
 - The dialer still withdraws the routes of the relays and the proxy, so that it works under `rp_filter = 1`.
 
-`known_issues::connector_reaches_its_targets_beside_a_device_with_a_strict_rp_filter` is expected to fail.
+`known_issues::connector_reaches_its_targets_beside_a_device_with_a_strict_rp_filter` and `known_issues::stream_of_a_connector_survives_the_start_of_a_device` are expected to fail.

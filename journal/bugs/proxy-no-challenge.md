@@ -17,3 +17,5 @@ Any other refusal counts if `proxy-logins` shows that 0.3.0 has logged in to tha
 No probe separates the two. The tester's proxy answers 403 to everything but the right password, so also to a decoy login, an NTLM message and another target. So does a proxy with NTLM whose list of allowed hosts lacks Weir's.
 
 **Test.** `domain_account_uses_basic_after_status_407_without_a_scheme_but_not_after_403`, `status_403_leads_to_basic_only_for_a_password_that_the_release_has_sent_to_that_proxy` and `login_of_this_release_does_not_count_as_one_by_basic` in weir-transport.
+
+**A wrong first version** of the new key forgot the release's rejections, and a model tester saw four failed logins in 70 s. The first record now continues the old one (`rejections_that_the_release_has_recorded_still_withhold_the_password`).

@@ -235,6 +235,20 @@ async fn status_403_leads_to_basic_only_for_a_password_that_the_release_has_sent
 }
 
 #[tokio::test]
+async fn rejections_that_the_release_has_recorded_still_withhold_the_password() {
+    let proxy = LoginProxy::start(CHALLENGE).await;
+    let bytes = encode_released_record(&proxy.mock.address.to_string(), "ada@corp.example:old");
+    let key: [u8; 4] = bytes[1..5].try_into().unwrap();
+    let now = std::time::SystemTime::UNIX_EPOCH.elapsed().unwrap();
+    let records = weir_directory::encode(&vec![(key, (None::<Duration>, now, 2u32, None::<Duration>))]);
+    std::fs::write(proxy.state_directory.path().join(PROXY_LOGIN_FILE), records).unwrap();
+    let dialer = build_dialer(ModeSetting::Proxy, Some(format!("ada%40corp.example:old@{}", proxy.mock.address)));
+    dialer.set_state_directory(&StateDirectory::new(proxy.state_directory.path()));
+    assert_rejected(&dialer).await;
+    assert_eq!(proxy.count_failures(), 0);
+}
+
+#[tokio::test]
 async fn login_of_this_release_does_not_count_as_one_by_basic() {
     let is_forbidden = Arc::<std::sync::atomic::AtomicBool>::default();
     let (node, shared_flag, basic_count) =

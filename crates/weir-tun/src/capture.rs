@@ -41,13 +41,13 @@ pub fn select_patterns(capture: &mut Capture, directory: &Directory, groups: &[G
             HostPattern::Subnet(_) => {}
         }
     }
-    patterns.extend(capture.subnets.iter().flat_map(|&subnet| list_reverse_patterns(subnet)));
-    capture.names = CapturedNames::new(patterns);
+    let zones = capture.subnets.iter().flat_map(|&subnet| list_reverse_zones(subnet)).collect();
+    capture.names = CapturedNames::new(patterns).with_subnets(capture.subnets.clone(), zones);
     capture.domains = capture.names.select_domains();
 }
 
-/// Returns wildcards that cover the reverse names of `subnet`. They are coarse, so that many subnets need few domains.
-fn list_reverse_patterns(subnet: IpNet) -> impl Iterator<Item = String> {
+/// Returns domains that cover the reverse names of `subnet`. They are coarse, so that many subnets need few domains.
+fn list_reverse_zones(subnet: IpNet) -> impl Iterator<Item = String> {
     let prefix_length = match subnet {
         IpNet::V4(_) => (subnet.prefix_len() / 8 * 8).clamp(8, 16),
         IpNet::V6(_) => (subnet.prefix_len() / 4 * 4).clamp(8, 48),
@@ -65,7 +65,7 @@ fn list_reverse_patterns(subnet: IpNet) -> impl Iterator<Item = String> {
                 "ip6",
             ),
         };
-        format!("*.{}.{suffix}.arpa", Vec::from_iter(labels.into_iter().rev()).join("."))
+        format!("{}.{suffix}.arpa", Vec::from_iter(labels.into_iter().rev()).join("."))
     })
 }
 
@@ -74,15 +74,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn reverse_patterns_cover_each_subnet() {
+    fn reverse_zones_cover_each_subnet() {
         for (subnet, expected) in [
-            ("10.20.5.9/32", &["*.20.10.in-addr.arpa"][..]),
-            ("172.16.0.0/12", &["*.172.in-addr.arpa"]),
-            ("10.0.0.0/7", &["*.10.in-addr.arpa", "*.11.in-addr.arpa"]),
-            ("fd20:1:2:3::/64", &["*.2.0.0.0.1.0.0.0.0.2.d.f.ip6.arpa"]),
-            ("fc00::/7", &["*.c.f.ip6.arpa", "*.d.f.ip6.arpa"]),
+            ("10.20.5.9/32", &["20.10.in-addr.arpa"][..]),
+            ("172.16.0.0/12", &["172.in-addr.arpa"]),
+            ("10.0.0.0/7", &["10.in-addr.arpa", "11.in-addr.arpa"]),
+            ("fd20:1:2:3::/64", &["2.0.0.0.1.0.0.0.0.2.d.f.ip6.arpa"]),
+            ("fc00::/7", &["c.f.ip6.arpa", "d.f.ip6.arpa"]),
         ] {
-            assert_eq!(Vec::from_iter(list_reverse_patterns(subnet.parse().unwrap())), expected);
+            assert_eq!(Vec::from_iter(list_reverse_zones(subnet.parse().unwrap())), expected);
         }
     }
 }

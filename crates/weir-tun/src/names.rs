@@ -1,7 +1,11 @@
 //! Which DNS queries reach the helper, and which of those reach the client.
 
-use std::collections::BTreeSet;
+use std::{
+    collections::BTreeSet,
+    net::{IpAddr, Ipv4Addr, Ipv6Addr},
+};
 
+use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
 /// systemd-resolved accepts no more for one link.
@@ -15,16 +19,30 @@ pub struct CapturedNames {
     patterns: BTreeSet<String>,
     /// The domains directly above the patterns, in which the next service is likely to have its name.
     parent_domains: BTreeSet<String>,
+    /// The reverse names of their addresses are listed too.
+    #[serde(default)]
+    subnets: BTreeSet<IpNet>,
+    /// They cover `subnets`, and more.
+    #[serde(default)]
+    reverse_zones: BTreeSet<String>,
 }
 
 impl CapturedNames {
     pub fn new(patterns: BTreeSet<String>) -> Self {
         let parents = patterns.iter().filter_map(|pattern| list_ancestors(pattern.trim_start_matches("*.")).next());
-        Self { parent_domains: parents.filter(|it| !is_public_suffix(it)).map(Into::into).collect(), patterns }
+        let parent_domains = parents.filter(|it| !is_public_suffix(it)).map(Into::into).collect();
+        Self { parent_domains, patterns, ..Self::default() }
+    }
+
+    pub fn with_subnets(self, subnets: BTreeSet<IpNet>, reverse_zones: BTreeSet<String>) -> Self {
+        Self { subnets, reverse_zones, ..self }
     }
 
     /// A record such as `_ldap._tcp.corp.example` also belongs to `corp.example`.
     pub fn is_listed(&self, name: &str) -> bool {
+        if parse_reverse_name(name).is_some_and(|address| self.subnets.iter().any(|it| it.contains(&address))) {
+            return true;
+        }
         let is_record = name.split('.').any(|label| label.starts_with('_'));
         let covers_name = |it| self.patterns.contains(&format!("*.{it}")) || (is_record && self.patterns.contains(it));
         self.patterns.contains(name) || list_ancestors(name).any(covers_name)
@@ -41,7 +59,8 @@ impl CapturedNames {
 
     /// Whether `domain` is among those of [`Self::select_domains`] only as a parent, and no listed name needs it.
     pub fn is_optional_parent(&self, domain: &str, domains: &BTreeSet<String>) -> bool {
-        self.parent_domains.contains(domain) && !self.is_contested(domain, domains)
+        (self.parent_domains.contains(domain) || self.reverse_zones.contains(domain))
+            && !self.is_contested(domain, domains)
     }
 
     /// Whether `other_domain` matches a listed name at least as closely as each of `domains` does.
@@ -58,7 +77,9 @@ impl CapturedNames {
     pub fn select_domains(&self) -> BTreeSet<String> {
         let domains = self.patterns.iter().filter(|it| it.contains('.')).map(|it| it.trim_start_matches("*.").into());
         let mut domains = reduce_domains(domains.collect(), MAX_DOMAIN_COUNT - MIN_SEARCHED_DOMAIN_COUNT);
-        domains.extend(self.parent_domains.iter().take(MAX_DOMAIN_COUNT - domains.len()).cloned());
+        domains.extend(
+            self.reverse_zones.iter().chain(&self.parent_domains).take(MAX_DOMAIN_COUNT - domains.len()).cloned(),
+        );
         domains
     }
 }
@@ -68,6 +89,17 @@ pub fn select_searched_domains(domains: &[String], search_domains: &[String]) ->
     let max_count = MAX_DOMAIN_COUNT.saturating_sub(domains.len()) / search_domains.len().max(1);
     let prefixes = reduce_domains(domains.iter().filter(|it| !it.ends_with(".arpa")).cloned().collect(), max_count);
     search_domains.iter().flat_map(|suffix| prefixes.iter().map(move |it| format!("{it}.{suffix}"))).collect()
+}
+
+/// Returns the address of a name under `in-addr.arpa` or `ip6.arpa`.
+pub fn parse_reverse_name(name: &str) -> Option<IpAddr> {
+    if let Some(labels) = name.strip_suffix(".ip6.arpa") {
+        let digits: String = labels.rsplit('.').filter(|label| label.len() == 1).collect();
+        let bits = u128::from_str_radix(&digits, 16).ok().filter(|_| digits.len() == 32 && labels.len() == 63)?;
+        return Some(Ipv6Addr::from(bits).into());
+    }
+    let reversed: Ipv4Addr = name.strip_suffix(".in-addr.arpa")?.parse().ok()?;
+    Some(Ipv4Addr::from(reversed.to_bits().swap_bytes()).into())
 }
 
 /// Whether `name` is `domain` or lies below it. The root is empty.
@@ -151,6 +183,16 @@ mod tests {
                 assert!(searched.iter().any(|domain| is_within_domain(&name, domain)), "{name} of {name_count}");
             }
         }
+    }
+
+    #[test]
+    fn reverse_zone_lists_only_its_subnets_and_conflicts_with_no_link() {
+        let names = CapturedNames::default()
+            .with_subnets(["192.168.50.0/24".parse().unwrap()].into(), ["168.192.in-addr.arpa".into()].into());
+        let domains = names.select_domains();
+        assert_eq!(Vec::from_iter(&domains), ["168.192.in-addr.arpa"]);
+        assert!(names.is_listed("7.50.168.192.in-addr.arpa") && !names.is_listed("7.1.168.192.in-addr.arpa"));
+        assert!(!names.is_contested("1.168.192.in-addr.arpa", &domains));
     }
 
     #[test]

@@ -135,7 +135,8 @@ pub struct Login {
     /// `USER:PASSWORD`.
     pub credentials: Vec<u8>,
     proxy: String,
-    file: OnceLock<(PathBuf, LoginKey)>,
+    /// With this release's key, and that of release 0.3.0.
+    file: OnceLock<(PathBuf, LoginKey, LoginKey)>,
     /// The latest record, which applies if the file cannot be used.
     record: Mutex<LoginRecord>,
 }
@@ -147,8 +148,9 @@ impl Login {
 
     pub fn set_state_directory(&self, state_directory: &Path) {
         self.file.get_or_init(|| {
-            let salt_suffix = if self.has_principal_name() { PRINCIPAL_SALT_SUFFIX } else { "" };
-            (state_directory.join(PROXY_LOGIN_FILE), self.derive_key(salt_suffix))
+            let released_key = self.derive_key("");
+            let key = if self.has_principal_name() { self.derive_key(PRINCIPAL_SALT_SUFFIX) } else { released_key };
+            (state_directory.join(PROXY_LOGIN_FILE), key, released_key)
         });
     }
 
@@ -167,8 +169,8 @@ impl Login {
 
     /// Whether release 0.3.0 has logged in to this proxy with these credentials, and so has sent them by Basic.
     pub async fn was_sent_by_basic(&self) -> bool {
-        let Some((path, _)) = self.file.get().filter(|_| self.has_principal_name()) else { return false };
-        LoginFile::open(path, self.derive_key("")).await.is_ok_and(|file| file.get_record().accepted_at.is_some())
+        let Some((path, _, released_key)) = self.file.get().filter(|_| self.has_principal_name()) else { return false };
+        LoginFile::open(path, *released_key).await.is_ok_and(|file| file.get_record().accepted_at.is_some())
     }
 
     /// Waits for the answer to another request. Returns `None` if the password must not be sent now.
@@ -203,7 +205,10 @@ impl Login {
 
     async fn update_record<R>(&self, update: impl FnOnce(&mut LoginRecord, Duration) -> R) -> R {
         let mut file = match self.file.get() {
-            Some((path, key)) => LoginFile::open(path, *key).await.inspect_err(log_file_error).ok(),
+            Some((path, key, released_key)) => {
+                let file = LoginFile::open(path, *key).await.inspect_err(log_file_error).ok();
+                file.map(|file| file.inherit_record(*released_key))
+            }
             None => None,
         };
         let mut record = self.record.lock().expect("no code panics while it holds the record");
@@ -254,6 +259,15 @@ impl LoginFile {
             file.save_record(LoginRecord::default())?;
         }
         Ok(file)
+    }
+
+    /// The rejections under `other_key` go on counting, unless `key` has a record of its own.
+    fn inherit_record(mut self, other_key: LoginKey) -> Self {
+        let find_record = |key| self.records.iter().find(|(it, _)| *it == key).map(|&(_, record)| record);
+        if let (None, Some(record)) = (find_record(self.key), find_record(other_key)) {
+            self.records.push((self.key, record));
+        }
+        self
     }
 
     fn get_record(&self) -> LoginRecord {

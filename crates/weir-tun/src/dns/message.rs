@@ -45,13 +45,7 @@ impl<'a> Query<'a> {
 
     /// Returns the address of a name under `in-addr.arpa` or `ip6.arpa`.
     pub fn get_reverse_address(&self) -> Option<IpAddr> {
-        if let Some(labels) = self.name.strip_suffix(".ip6.arpa") {
-            let digits: String = labels.rsplit('.').filter(|label| label.len() == 1).collect();
-            let bits = u128::from_str_radix(&digits, 16).ok().filter(|_| digits.len() == 32 && labels.len() == 63)?;
-            return Some(Ipv6Addr::from(bits).into());
-        }
-        let reversed: Ipv4Addr = self.name.strip_suffix(".in-addr.arpa")?.parse().ok()?;
-        Some(Ipv4Addr::from(reversed.to_bits().swap_bytes()).into())
+        crate::names::parse_reverse_name(&self.name)
     }
 
     pub fn reply_without_records(&self, code: RCODE) -> Vec<u8> {
