@@ -16,4 +16,4 @@ A connection to the provider's address and port within a service's subnet is [jo
 
 **Test.** `provider_below_a_wildcard_is_captured_except_during_a_login` and `provider_within_a_subnet_is_reached_directly_only_at_its_port_and_during_a_login` in `networks::tun::bypass`. `known_issues::second_host_of_a_provider_is_not_captured_during_a_login` is expected to fail.
 
-**A wrong first version** of that took an exclusive lock, so a second login waited silently for an abandoned one. A model tester found it (`second_login_does_not_wait_for_the_first`).
+**A wrong first version** of that took an exclusive lock, so a second login waited silently for an abandoned one. A model tester found it (`second_login_does_not_wait_for_the_first`). It also joined every refused connection to that address, and the tester let a hotel's DNS name a service's address for the provider. The connection must now start with a TLS handshake for the provider's name.

@@ -2,7 +2,7 @@
 
 use std::{
     fs, io,
-    net::SocketAddr,
+    net::{IpAddr, SocketAddr},
     os::fd::{AsRawFd, BorrowedFd},
     sync::Arc,
     time::Duration,
@@ -10,7 +10,7 @@ use std::{
 
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 use tokio::{
-    io::copy_bidirectional,
+    io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional},
     net::TcpStream,
     task::spawn_blocking,
     time::{sleep, timeout},
@@ -31,6 +31,7 @@ const KERBEROS_PORT: u16 = 88;
 const KDC_TIMEOUT: Duration = Duration::from_secs(30);
 /// A direct connection to the identity provider ends this long after `weir login` at most.
 const LOGIN_POLL_INTERVAL: Duration = Duration::from_secs(1);
+const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub async fn serve_attempt(session: Arc<DeviceContext>, attempt: Attempt) {
     match open_stream(&session, attempt).await {
@@ -51,7 +52,7 @@ async fn open_stream(session: &DeviceContext, attempt: Attempt) -> io::Result<()
     let destination =
         session.find_destination(attempt.key.remote).ok_or(io::Error::other("no name has the address"))?;
     if attempt.key.remote.port() == KERBEROS_PORT && is_own_attempt(attempt) {
-        return timeout(KDC_TIMEOUT, join_direct_connection(session, attempt, destination.host(), None)).await?;
+        return timeout(KDC_TIMEOUT, join_direct_connection(session, attempt, destination.host(), None, &[])).await?;
     }
     let (error, mirror) = match session.gateway.client().resolve_stream_service(&destination).await {
         Ok(service) => {
@@ -74,15 +75,44 @@ async fn open_stream(session: &DeviceContext, attempt: Attempt) -> io::Result<()
     if !session.bypass.resolve_host(host).await?.contains(&remote.ip()) {
         return Err(error);
     }
-    let (address, wait_for_login) = (remote.ip().to_string(), async {
+    let wait_for_login = async {
         while LoginHost::read(state_path) == provider {
             sleep(LOGIN_POLL_INTERVAL).await;
         }
-    });
+    };
+    let join_provider = async {
+        let address = remote.ip().to_string();
+        if host.parse::<IpAddr>().is_ok() {
+            return join_direct_connection(session, attempt, &address, mirror, &[]).await;
+        }
+        // The access network has chosen the address, so only the application can show that it means the provider.
+        let mut socket = match mirror {
+            Some(socket) => socket,
+            None => open_mirror(session, attempt).await?,
+        };
+        session.splicer.lock().accept_attempt(attempt);
+        let hello = timeout(HELLO_TIMEOUT, read_client_hello(&mut socket, host)).await??;
+        join_direct_connection(session, attempt, &address, Some(socket), &hello).await
+    };
     tokio::select! {
-        result = join_direct_connection(session, attempt, &address, mirror) => result,
+        result = join_provider => result,
         () = wait_for_login => Err(error),
     }
+}
+
+/// Returns the first TLS record, if it is a handshake with the extension `server_name` (RFC 6066) for `host`.
+async fn read_client_hello(socket: &mut TcpStream, host: &str) -> io::Result<Vec<u8>> {
+    const HANDSHAKE_TYPE: u8 = 22;
+    let create_error = || io::Error::other(format!("the connection does not start with a TLS handshake for {host}"));
+    let mut header = [0; 5];
+    socket.read_exact(&mut header).await?;
+    let [HANDSHAKE_TYPE, _, _, high, low] = header else { return Err(create_error()) };
+    let mut body = vec![0; u16::from_be_bytes([high, low]).into()];
+    socket.read_exact(&mut body).await?;
+    let encode_size = |extra_size: usize| ((host.len() + extra_size) as u16).to_be_bytes();
+    let extension = [&[0, 0], &encode_size(5), &encode_size(3), &[0][..], &encode_size(0), host.as_bytes()].concat();
+    let has_name = body.windows(extension.len()).any(|window| window == extension);
+    has_name.then(|| [&header[..], &body].concat()).ok_or_else(create_error)
 }
 
 /// Connects the application to `host` outside the device, and returns when both have closed.
@@ -91,6 +121,7 @@ async fn join_direct_connection(
     attempt: Attempt,
     host: &str,
     mirror: Option<TcpStream>,
+    initial_data: &[u8],
 ) -> io::Result<()> {
     let mut server = session.bypass.connect_directly(host, attempt.key.remote.port()).await?;
     let mut socket = match mirror {
@@ -98,6 +129,7 @@ async fn join_direct_connection(
         None => open_mirror(session, attempt).await?,
     };
     session.splicer.lock().accept_attempt(attempt);
+    server.write_all(initial_data).await?;
     copy_bidirectional(&mut socket, &mut server).await?;
     // A reset would discard the end of the server's data.
     SockRef::from(&socket).set_linger(None)

@@ -112,6 +112,15 @@ fn add_office_address(client: &HostedNode, host: &Host, address: &str) {
     client.host.set_firewall(weir_lab::Firewall::Open).unwrap();
 }
 
+fn encode_client_hello(host: &str) -> Vec<u8> {
+    let config = rustls::ClientConfig::builder().with_root_certificates(rustls::RootCertStore::empty());
+    let connection =
+        rustls::ClientConnection::new(config.with_no_client_auth().into(), host.to_owned().try_into().unwrap());
+    let mut hello = Vec::new();
+    connection.unwrap().write_tls(&mut hello).unwrap();
+    hello
+}
+
 #[test]
 fn provider_within_a_subnet_is_reached_directly_only_at_its_port_and_during_a_login() {
     require_lab!();
@@ -124,8 +133,19 @@ fn provider_within_a_subnet_is_reached_directly_only_at_its_port_and_during_a_lo
     for host in ["login.plant.example", "sso.other.example", "10.20.0.9"] {
         assert!(connect_to_host(&client, "10.20.0.9", 443).is_err(), "{host}");
         let login = weir_tun::LoginHost::publish(state_directory.path(), host, 443).unwrap();
-        let (mut browser, mut server) = open_connection(&client, host, &listener);
-        browser.write_all(b"x").and_then(|()| server.read_exact(&mut [0])).unwrap();
+        // Another program means the service, and must not reach the host that the access network has named.
+        for data in [encode_client_hello("app.corp.example"), b"GET / HTTP/1.0\r\n\r\n".into()] {
+            if host != "10.20.0.9" {
+                let mut other = connect_to_host(&client, "10.20.0.9", 443).unwrap();
+                other.write_all(&data).unwrap();
+                assert_reset(&mut other);
+            }
+        }
+        let (mut browser, hello) = (connect_to_host(&client, host, 443).unwrap(), encode_client_hello(host));
+        browser.write_all(&hello).unwrap();
+        let ((mut server, _), mut received) = (listener.accept().unwrap(), vec![0; hello.len()]);
+        server.read_exact(&mut received).unwrap();
+        assert_eq!(received, hello, "{host}");
         assert!(connect_to_host(&client, "10.20.0.9", 444).is_err(), "{host}");
         drop(login);
         assert_reset(&mut browser);
