@@ -113,7 +113,9 @@ fn add_office_address(client: &HostedNode, host: &Host, address: &str) {
 }
 
 fn encode_client_hello(host: &str) -> Vec<u8> {
-    let config = rustls::ClientConfig::builder().with_root_certificates(rustls::RootCertStore::empty());
+    let config = rustls::ClientConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into());
+    let config =
+        config.with_safe_default_protocol_versions().unwrap().with_root_certificates(rustls::RootCertStore::empty());
     let connection =
         rustls::ClientConnection::new(config.with_no_client_auth().into(), host.to_owned().try_into().unwrap());
     let mut hello = Vec::new();

@@ -41,6 +41,8 @@ fn start_site() -> (Deployment, HostedNode) {
     allow_networks(&deployment, "['10.20.0.0/16', 'fd20::/64']");
     add_services(&deployment, SERVICES);
     let client = deployment.start_client("laptop");
+    // A namespace's first rule splits its routing tables, and a concurrent `connect` to loopback can fail with `EINVAL`.
+    read_output(client.host.command("sh").args(["-ec", "ip rule add priority 9 lookup 9; ip rule delete priority 9"]));
     (deployment, client)
 }
 
