@@ -430,7 +430,12 @@ impl Relay {
         }
         if *role != Role::Client {
             self.infrastructure_links.retain(|&other| other != id);
-            self.replace_neighbor_link(now, id, Departure::new(now, link, reason, is_remote));
+            let mut departure = Departure::new(now, link, reason, is_remote);
+            // A close that has waited out a stall of this process has no date, and may be that of an earlier connector process.
+            let is_undated =
+                self.links.has_stalled_since(now, link.get_answered_ping_time().unwrap_or(link.created_at()));
+            departure.loss.take_if(|loss| loss.is_closed && is_undated && *role == Role::Connector);
+            self.replace_neighbor_link(now, id, departure);
         }
         let circuit_reason = match (role, reason) {
             (Role::Client, CloseReason::Refused(error)) => Reason::Refused(error),

@@ -72,6 +72,11 @@ impl<T: Copy> LinkTable<T> {
         self.release_deferred_cells(now);
     }
 
+    /// Whether this process has stalled after `time`. Its timers may not have run since that stall.
+    pub(crate) fn has_stalled_since(&self, now: Instant, time: Instant) -> bool {
+        self.resumed_at > time || now - self.timers.next_deadline().max(self.timers_handled_at) > MAX_HEARTBEAT_DELAY
+    }
+
     fn grant_bandwidth(&mut self, now: Instant) {
         self.accounts.grant_turns(now, |id, recipient, cell_count| {
             let Some(link) = self.links.get_mut(id) else { return false };

@@ -126,6 +126,48 @@ fn a_killed_connector_resets_within_5_seconds_after_a_short_outage_of_one_of_its
     Ok(())
 }
 
+/// The relay reads the close of the connector's earlier process during the outage. See `journal/bugs/stalled-close.md`.
+#[test]
+fn a_close_that_has_waited_for_a_paused_relay_resets_no_stream() -> TestResult {
+    for (seed, resume_delay) in (0..6).zip([3, 4, 7].map(seconds).into_iter().cycle()) {
+        let (mut simulation, client) = start_simulation(create_topology(6), seed)?;
+        simulation.expectation = Expectation::Safety;
+        simulation.run_for(seconds(3))?;
+        let connector = simulation.topology().select_hosts(Role::Connector)[0];
+        let relay = list_attached_relays(&simulation, connector)[seed as usize];
+        for fault in [Fault::Pause(relay), Fault::Crash(connector), Fault::Recover(connector)] {
+            simulation.inject_fault(fault)?;
+            simulation.run_for(seconds(1))?;
+        }
+        let handle = simulation.add_stream(StreamPlan::keystrokes(client, 0, seconds(1), 30));
+        simulation.run_for(seconds(6))?;
+        simulation.inject_fault(cut(connector))?;
+        simulation.schedule_fault(resume_delay, Fault::Recover(relay));
+        simulation.schedule_fault(seconds(15), Fault::Recover(connector));
+        simulation.run_until_closed(seconds(60))?;
+        assert!(simulation.get_stream(handle).is_complete(), "seed {seed}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_connector_that_is_killed_during_a_pause_of_one_of_its_relays_resets_within_5_seconds() -> TestResult {
+    for (seed, pause_ms) in (0..9).zip([1200, 2000, 3000].into_iter().cycle()) {
+        let (mut simulation, client) = start_simulation(create_topology(6), seed)?;
+        simulation.expectation = Expectation::Safety;
+        let handle = simulation.add_stream(StreamPlan::keystrokes(client, 0, seconds(100), 2));
+        simulation.run_for(seconds(8))?;
+        let [_, _, relay, connector] = simulation.get_path(handle).unwrap();
+        simulation.inject_fault(Fault::Pause(relay))?;
+        simulation.schedule_fault(millis(pause_ms), Fault::Recover(relay));
+        simulation.run_for(millis(300))?;
+        simulation.inject_fault(Fault::Crash(connector))?;
+        simulation.run_for(seconds(5))?;
+        assert_eq!(list_outcomes(&simulation, client), create_resets(Reason::ConnectorClosed)[..1], "seed {seed}");
+    }
+    Ok(())
+}
+
 /// Every other relay works, and the connector reaches it.
 #[test]
 fn a_connector_leaves_relays_that_are_cut_off_from_the_others() -> TestResult {
