@@ -35,3 +35,6 @@ its entry relay instead of its middle one. That relay's link to the next stalls,
 Probing the client's bulk connections at the first teardown changed nothing.
 
 **Test.** The simulator's `seeds::known_issues::few_delays_exceed_the_bounds_of_their_classes` bounds how many of these seeds fail.
+
+**What `DelayAmongThreeRelays` counts in `FAILED_SEEDS`.** At be403150 five seeds show it, and the test's limit is six. In 2304, 112344 and 128442, one of three relays restarts and a client at 600 to 700 ms must build again.
+A build is four round trips from the relay's return, and five there: these seeds draw a `circuit_buffer_limit` of 8 KiB, which leaves the interactive lane one cell for each round trip. 110272 and 7206252 have a degraded relay on every path. No rule was changed.

@@ -14,3 +14,12 @@ An entry relay does not know a connector's release, so a new client with an old 
 **The reverse case lost streams.** The same tester found that a new connector dated an old relay's `ClientSilent` 4 s back, and reset 12 of 24 streams in an outage of 2.7 s with that lease.
 `ClientSilent` alone has its old meaning again, and `ClientOverdue` precedes one that was sent at the deadline. An old relay further along drops that, which can also make the reset 0.3 s late.
 The test above covers the date.
+
+**On real processes,** at be403150 beside a4364f9b, with a lease of 5 s:
+
+| Of the earlier release | Fault | Result |
+|---|---|---|
+| The connector and the clients | Clients cut off | 30 of 30 resets within 4.54 s |
+| The relays | Clients cut off for 2.7 s | 0 of 24 streams lost |
+| The relays | Clients cut off | 24 of 24 resets within 4.51 s |
+| Only the connector | Clients cut off | **9 of 30 resets at the connector after 5 s,** at most 5.36 s |

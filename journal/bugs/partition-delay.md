@@ -12,6 +12,8 @@ that relay unreachable, and dialed no further one. A link to the connector's own
 **Still open.** In seed 2000000004672, ten relays of one region lose all their links, also to each other, and the connector is attached to several of them. Each build finds one more at the cost of a dial's timeout,
 and the session misses its 10 s.
 
+Seed 4672 now passes, by a change of timing. Of 20,000 further partition seeds, five failed. One was [forgotten-isolation](forgotten-isolation.md). 2000930015979, 2000930055447, 2000930077186 and 2000930079871 were not traced to a cause.
+
 **Test.** `failure::evidence::a_client_dials_the_region_of_its_connectors_only_relay_during_a_partition` in the simulator, and `failure::evidence::known_issues` for the rest.
 
 A further cause showed in seed 2000000000639 after a change of timing. The links of a relay check displaced the client's only link on the connector's side, so it missed

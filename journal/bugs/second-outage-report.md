@@ -1,6 +1,6 @@
 # second-outage-report: the connector misses an outage that follows a brief return
 
-Status: fixed
+Status: mostly fixed
 
 **Found by** a model tester, also on ce7f238e. A client with idle streams at an RTT of 300 ms was cut off for 2.6 s, returned for about 1 s, and was cut off again. For 6 of 120 streams the connector
 logged nothing until the client returned, or after 32 s in a longer outage.
@@ -27,6 +27,9 @@ In between, both ends depended on a link that nothing watched. A move also count
 In the four of those 12 that were read, the address changed within a round trip of the first resumption, and a new circuit carried the data 1 to 3 s later. Both ends logged one interruption for the two faults.
 A second sweep, of keystrokes only, still has one late report at the client in 4,000 runs, after an outage of 13 s.
 **Failed:** taking a subflow for unreported once its answer has ended the outage. It changed none of three such seeds.
+
+On real processes, the tester's case still had 1 late report in 50 streams, where it had 6 in 120. The second cut came 0.17 s after the client's resumption, and the connector logged it only at the return. It was not traced.
+The `Routing` may have arrived while the ping with the new interval was lost.
 
 **Cost.** One `Progress` a second for a session in that state, which a `Routing` ends.
 

@@ -16,6 +16,7 @@ use super::{
     health::{Observation, Symptom},
     moves::History,
     network::has_connector,
+    presence::KnownProcess,
 };
 use crate::{
     Instant,
@@ -185,7 +186,8 @@ impl Client {
             (session.is_accepting, session.is_prebuilt) = (true, true);
         }
         (session.predecessor, self.engine.sessions[key].lease) = (None, lease.limit_to(self.config.roaming_timeout));
-        session.watch.process = Some((process, now));
+        let status_sequence = self.network.statuses.get(path.connector.as_str()).map_or(0, |status| status.sequence);
+        session.watch.process = Some(KnownProcess { id: process, seen_at: now, status_sequence });
         tracing::debug!(event = "circuit_built", relays = ?path.relays, ?rtt);
         self.network.entries.refusals.record_admission(now, &path.relays[0]);
         // A path that leaves a region shows that none of its relays is behind a partition.

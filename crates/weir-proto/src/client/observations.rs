@@ -7,7 +7,7 @@ use weir_directory::{AdmissionError, Name};
 use super::{
     budget::Priority,
     network::{Network, SiteTarget},
-    presence::{Presence, StatusView},
+    presence::{KnownProcess, Presence, StatusView},
     relay_reports::RelayReports,
 };
 use crate::{
@@ -37,8 +37,7 @@ const CONFIRMATION_MARGIN: Duration = Duration::from_millis(300);
 /// One session's queries, and what the answers said about its connector.
 #[derive(Default)]
 pub(super) struct ConnectorWatch {
-    /// The connector's process, and when its first handshake finished.
-    pub process: Option<(u64, Instant)>,
+    pub process: Option<KnownProcess>,
     /// The links whose relay has answered that the connector is absent, and will send a notification of any change.
     pub subscribed_links: Vec<LinkId>,
     poll_at: Instant,
@@ -96,7 +95,7 @@ impl ConnectorWatch {
         };
         let view = StatusView { now, statuses: &network.statuses, unreachable_relays: &answer.unreachable_relays };
         let was_absent = self.is_connector_absent();
-        self.presence = view.find_presence(connector, process, outage.answered_at.max(process.1));
+        self.presence = view.find_presence(connector, process, outage.answered_at.max(process.seen_at));
         let is_absent = self.is_connector_absent();
         // A relay behind a partition would not learn of the connector's return.
         let is_subscribed = is_absent

@@ -10,6 +10,15 @@ use crate::{Instant, endpoint::reset_rule::DATING_ERROR, gossip::get_uptime};
 /// includes the error in dating a silence.
 const MAX_CLOSE_DELAY: Duration = Duration::from_millis(2500);
 
+/// The connector's process that has answered a session's last handshake.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct KnownProcess {
+    pub id: u64,
+    pub seen_at: Instant,
+    /// Of the connector's status that the client had then. A later process signs higher ones.
+    pub status_sequence: u64,
+}
+
 /// What the statuses say about a connector.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub(super) enum Presence {
@@ -56,17 +65,16 @@ impl StatusView<'_> {
         attached.map(|(name, signed_at, _)| (name, signed_at))
     }
 
-    /// `process` has run at `process_seen_at`, and has answered a message that was sent at `answered_at`.
-    pub fn find_presence(
-        &self,
-        connector: &Name,
-        (process, process_seen_at): (u64, Instant),
-        answered_at: Instant,
-    ) -> Presence {
+    /// `process` has answered a message that was sent at `answered_at`.
+    pub fn find_presence(&self, connector: &Name, process: KnownProcess, answered_at: Instant) -> Presence {
         let signed_at = self.get_signing_time(connector).unwrap_or_default();
-        if let Some(StatusBody::Connector(body)) = self.statuses.get(connector.as_str()).map(|status| &status.body)
-            && body.process != process
-            && signed_at > process_seen_at
+        // An age leaves out the time in a stalled relay's socket, so alone it cannot order two processes. The status of
+        // a drain is an earlier process's last, and may be the highest that this client has seen.
+        if let Some(status) = self.statuses.get(connector.as_str())
+            && matches!(&status.body, StatusBody::Connector(body) if body.process != process.id)
+            && signed_at > process.seen_at
+            && status.sequence > process.status_sequence
+            && !status.is_draining
         {
             return Presence::Restarted;
         }

@@ -180,6 +180,14 @@ mod known_issues {
         }
     }
 
+    /// See `journal/bugs/one-way-shortage.md`.
+    #[test]
+    fn a_relay_among_three_that_hears_nothing_resets_a_long_path_within_5_seconds() {
+        assert_failure_count([930001254, 930013242, 930022962], 3, "interrupted for more than 5 s", |seed| {
+            run_seed(seed).map(drop)
+        });
+    }
+
     /// The stream resumes 0.1 s late. See `journal/bugs/failover-119.md`.
     #[test]
     fn a_brief_crash_among_three_relays_interrupts_a_short_path_for_at_most_5_seconds() -> TestResult {

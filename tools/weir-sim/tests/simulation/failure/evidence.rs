@@ -168,6 +168,32 @@ fn a_connector_that_is_killed_during_a_pause_of_one_of_its_relays_resets_within_
     Ok(())
 }
 
+/// The relay reads the last status of the connector's earlier process during the outage, and dates it then. See
+/// `journal/bugs/stalled-status.md`.
+#[test]
+fn a_status_that_has_waited_for_a_paused_relay_resets_no_stream() -> TestResult {
+    for seed in 0..12 {
+        let (mut simulation, client) = start_simulation(create_topology(4 + seed as usize % 3), seed)?;
+        simulation.expectation = Expectation::Safety;
+        simulation.run_for(seconds(3))?;
+        let topology = simulation.topology();
+        let (connector, relay) = (topology.select_hosts(Role::Connector)[0], topology.select_hosts(Role::Relay)[0]);
+        let faults = [Fault::Pause(relay), Fault::Drain(connector), Fault::Crash(connector), Fault::Recover(connector)];
+        for (fault, delay_ms) in faults.into_iter().zip([100, 500, 7000, 1000]) {
+            simulation.inject_fault(fault)?;
+            simulation.run_for(millis(delay_ms))?;
+        }
+        let handle = simulation.add_stream(StreamPlan::keystrokes(client, 0, seconds(1), 30));
+        simulation.run_for(seconds(4))?;
+        simulation.inject_fault(cut(connector))?;
+        simulation.schedule_fault(millis(3000 + 250 * seed), Fault::Recover(relay));
+        simulation.schedule_fault(seconds(12), Fault::Recover(connector));
+        simulation.run_for(seconds(40))?;
+        assert!(simulation.get_stream(handle).is_complete(), "seed {seed}");
+    }
+    Ok(())
+}
+
 /// Every other relay works, and the connector reaches it.
 #[test]
 fn a_connector_leaves_relays_that_are_cut_off_from_the_others() -> TestResult {
