@@ -7,7 +7,7 @@ Status: fixed
 **Cause.** A handover starts an outage that only a reply ends. The next handover keeps that outage's age, and transfers no circuit of a session in an outage, nor one whose first cell is still on its way.
 So each one undid the recovery from the last, while the lease ran on.
 
-**Fix.** An upgrade waits until no session with streams is still in the failover of the previous one. A session that does not return is parked after 4.5 s, which bounds the wait. 0 of 120 runs lose a stream.
+**Fix.** An upgrade waits until no session with streams is still in the failover of the previous one. A session that does not return is parked after 4.5 s, which bounds the wait. 0 of 120 runs lose a stream. On real processes at 270 ms, 40 s of upgrades lost 36 of 36 streams before, and none after.
 
 | Not built | Reason |
 |---|---|

@@ -8,6 +8,8 @@ Status: fixed
 
 **Fix.** A status shows a restart only if its sequence is above that of the status that the client had at its last handshake, and it is not that of a drain. In any other case the next handshake's token decides.
 
+The tester's case now loses 0 of 40 streams, and that of [stalled-close](stalled-close.md) 0 of 9.
+
 **Cost.** A connector whose clock was set back, or that drains as soon as it has started, is found restarted one build later.
 
 **Remaining risk, by reading.** The client has seen no status of the running process, and the one that waited is not a drain's. Only a sequence in the handshake's reply would exclude that.
