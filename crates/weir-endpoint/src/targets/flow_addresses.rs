@@ -1,6 +1,11 @@
 //! Selects among a name's addresses for UDP, which has no handshake to race.
 
-use std::{collections::HashMap, net::SocketAddr, time::Duration};
+use std::{
+    cmp::Reverse,
+    collections::HashMap,
+    net::{IpAddr, SocketAddr},
+    time::Duration,
+};
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -10,14 +15,27 @@ const FAILURE_LIFETIME: Duration = Duration::from_secs(60);
 /// No flow ends in favor of an address that has failed within this time.
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_FAILURE_COUNT: usize = 4096;
+const MAX_STREAM_ADDRESS_COUNT: usize = 16_384;
 
-/// When each address last refused a new flow, or had no route.
 #[derive(Default)]
-pub struct FlowFailures(Mutex<HashMap<SocketAddr, Instant>>);
+pub struct FlowFailures {
+    /// When each address last refused a new flow, or had no route.
+    failure_times: Mutex<HashMap<SocketAddr, Instant>>,
+    /// When a TCP stream last connected to each address of a name.
+    stream_times: Mutex<HashMap<IpAddr, Instant>>,
+}
 
 impl FlowFailures {
+    pub fn record_stream(&self, address: IpAddr) {
+        let mut stream_times = self.stream_times.lock();
+        if stream_times.len() >= MAX_STREAM_ADDRESS_COUNT {
+            stream_times.clear();
+        }
+        stream_times.insert(address, Instant::now());
+    }
+
     pub fn record_failure(&self, address: SocketAddr) {
-        let mut failures = self.0.lock();
+        let mut failures = self.failure_times.lock();
         if failures.len() >= MAX_FAILURE_COUNT {
             failures.clear();
         }
@@ -25,12 +43,16 @@ impl FlowFailures {
     }
 
     fn find_failure(&self, address: SocketAddr, max_age: Duration) -> Option<Instant> {
-        self.0.lock().get(&address).copied().filter(|it| it.elapsed() < max_age)
+        self.failure_times.lock().get(&address).copied().filter(|it| it.elapsed() < max_age)
     }
 
-    /// Puts the latest failure last. IPv4 precedes IPv6, since far more servers listen on it alone.
+    /// Puts the latest failure last, and the latest stream's address first, since RTSP, SIP and mosh use the addresses
+    /// of their TCP connection. Otherwise IPv4 precedes IPv6, since far more servers listen on it alone.
     pub fn sort_addresses(&self, addresses: &mut [SocketAddr]) {
-        addresses.sort_by_cached_key(|&address| (self.find_failure(address, FAILURE_LIFETIME), address.is_ipv6()));
+        addresses.sort_by_cached_key(|&address| {
+            let stream_time = self.stream_times.lock().get(&address.ip()).copied();
+            (self.find_failure(address, FAILURE_LIFETIME), Reverse(stream_time), address.is_ipv6())
+        });
     }
 
     /// Returns whether a flow to `peer` should end, now that its destination has `addresses`. `has_failed` says that

@@ -226,6 +226,13 @@ impl Targets {
     pub fn watch_address(&self, now: Instant, session: &mut ConnectorSession, key: StreamKey, address: SocketAddr) {
         let Some(report) = session.engine().describe_stream(now, key) else { return };
         let is_target = self.table.read().services.get(&report.service).is_some_and(|it| it.address.is_some());
+        if report
+            .destination
+            .as_ref()
+            .is_none_or(|it| it.protocol == Protocol::Tcp && (is_target || it.get_address().is_none()))
+        {
+            self.flow_failures.record_stream(address.ip());
+        }
         session.watch_resolved_address(now, key, DialedAddress { address, is_target });
     }
 

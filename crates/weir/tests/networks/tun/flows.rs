@@ -375,6 +375,18 @@ fn flow_reaches_the_one_address_of_a_name_on_which_its_server_listens() {
 }
 
 #[test]
+fn flow_takes_the_address_of_the_last_stream_to_its_name() {
+    require_lab!();
+    let (deployment, client) = start_site();
+    let site = &deployment.connector.host;
+    add_site_hosts(&deployment, &[("dual.plant.example", "fd20::1"), ("dual.plant.example", "10.20.0.2")]);
+    let (_listener, log) = (site.run(|| TcpListener::bind("[fd20::1]:80").unwrap()), start_echo(site, "[::]:81"));
+    let _stream = client.host.run(|| connect_socks(SOCKS_ADDRESS, "dual.plant.example", 80)).unwrap();
+    Application::associate(&client, "dual.plant.example", 81).assert_echo(b"media");
+    assert!(log.recv().unwrap().0.ip().to_canonical().is_ipv6());
+}
+
+#[test]
 fn only_a_flow_without_replies_follows_its_service_to_another_host() {
     require_lab!();
     let (deployment, client) = start_site();
