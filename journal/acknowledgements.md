@@ -50,6 +50,15 @@ Beside an upload, a download now keeps its acknowledgements below about half of 
    queue. The likely cause, which was not traced, is a retransmitted report or CUBIC's backoff that passes for the pause's effect. The queue must now shrink by no
    more than the pause, and in two tests in a row if it has been another program's. A link below 700 kbit/s ignores the reverse queue. The table precedes these rules.
 
+Real processes with these rules, in kbit/s of 5,000, each beside a run without the test:
+
+| Another program's upload | Without | With |
+|---|---|---|
+| Two flows in a queue of 0.3 s | 3,886, 3,908, 3,959 | **3,481**, 3,911, 3,948 |
+| One flow in a queue of 1 s, with 60 ms of jitter | 568, 1,101, 3,098 | 801, 958, 1,097 |
+
+The second case varies too much to show or exclude a cost.
+
 ## Open
 
 - With 64 kbit/s up, two keys and a request a second take half of the uplink with their copies. The acknowledgements are then under

@@ -41,6 +41,17 @@ Without TCP, over four to twelve seeds. Each cell is goodput and slowest over me
 
 On a link whose rate varies widely, the mean added p99 went from 463 to 514 ms, and the worst from 622 to 1,194. Three other varying or lossy links did not change.
 
+Real processes, in kbit/s from second 25 on. Both builds ran side by side on four vCPUs of a busy host, and the last row's in turn. The earlier one also lacks the [changes for ships](lossy-long-links.md).
+
+| Case | Before | After |
+|---|---|---|
+| 5, 100, 300 | 344, 1,128, 1,476 | 1,837, 2,016, 2,395 |
+| 2, 300, 800, an upload | 27, 34, 52 | 187, 279, 482 |
+| Three clients on 4, 12, 300 | 1,694, 1,723, 1,840 | **1,698**, 1,988, 2,091 |
+| Twenty downloads on 2 Mbit/s without TCP; interruptions | 975, 1,103; 40, 12 | 1,621, 1,627; 2, 0 |
+
+The last row counts bytes that had waited behind a gap. Over the whole 45 s it is 45 and 52% of the link before, and **63 and 64%** after, against a target of 70%.
+
 ## What each change gained
 
 The other rules differed between the rows, so compare only within one.

@@ -76,5 +76,6 @@ Real processes, with the testers' scripts, on four vCPUs of a host with a load a
 - After a tenfold fall of the rate, real queues can outlast 10 s. A likely cause, not traced, is a false competition that starts from half of the old peak.
 - A relay's port has no such controller. With three ports of 40 Mbit/s, the simulator adds 26 ms at p99 for two clients, as before, and 68 for eight, after 55.
   The median alone is 14 to 29 ms, since a keystroke crosses eight links that each hold their target. The target of 10 ms needs a rate below the port's, and no queue.
+- A model tester saw a site stay slow for 20 to 30 s after 25% loss had ended, on an earlier build. It did not recur in seven runs on real processes: each had its full rate from 5 s after the loss.
 - Heartbeats take 36% of 512 kbit/s with 48 links, so downloads get 30 to 45% of it.
 - Relays of 0.3.0 report no losses, so uploads through them meet a policer one by one.
