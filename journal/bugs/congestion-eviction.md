@@ -17,9 +17,10 @@ In the overload's records, a connector had at most 1.6 parked streams for each r
 | A fixed minimum age | Not built. It would delay the eviction of a killed client on a quiet network |
 | Any return spares all sessions, at all limits | A model tester showed that three sleeping laptops of another service then kept a live client out for 32 s instead of 4.6 |
 | The same without `max_streams` | That limit still evicted online clients after 4.5 s, and one laptop still held the other limits for 30 s |
-| **Returns spare in proportion, and by service** | Chosen |
+| Returns spare in proportion, and by service | A model tester showed that two flaky laptops still let a killed client hold `max_streams = 8` for 33 s |
+| **The same, but a client that has closed its link is not spared** | Chosen. 487 of the overload's 508,000 interruptions had that cause, and those streams can be evicted after 4.5 s |
 
-**Cost.** While about as many streams return as are parked, an absent client's streams can keep new ones out for 30 s instead of 4.5.
+**Cost.** While other streams return, a silent client's streams can keep new ones out for 30 s instead of 4.5. At a small `max_streams`, two laptops that keep waking suffice.
 
 **What cannot be fixed.** A client that is silent for over 30 s, or alone, looks like one that sleeps. It loses its streams to new ones at a limit. [Run again](../beyond-target.md#on-e816555c), the overload evicted no stream.
 

@@ -4,7 +4,11 @@ use std::collections::BTreeMap;
 
 use weir_directory::Name;
 
-use super::{Connector, ConnectorSession, parking::ParkedSession, sweeps::Sweep};
+use super::{
+    Connector, ConnectorSession,
+    parking::{ParkedSession, create_parking_key},
+    sweeps::Sweep,
+};
 use crate::{
     Instant,
     endpoint::{Session, reset_rule::Observations, timeouts::RECONNECT_TIMEOUT},
@@ -94,7 +98,12 @@ impl ConnectorSession {
     /// Counts the session against the quotas for as long as it is parked. The dispatcher calls this after each use.
     pub(super) fn update_parking(&mut self) {
         let session = self.engine.sessions.get(self.key).filter(|session| session.is_parked());
-        let parked = session.and_then(|session| Some(((session.outage()?.failed_at, self.number), session)));
+        let parked = session.and_then(|session| {
+            Some((
+                create_parking_key(session.outage().map(|it| (it.failed_at, it.cause.reason))?, self.number),
+                session,
+            ))
+        });
         let stream_count = session.map_or(0, |session| self.count_live_streams(session));
         let entry = parked.map(|(key, _)| (key, stream_count));
         let previous = std::mem::replace(&mut self.parking_entry, entry);

@@ -36,6 +36,11 @@ const RETURN_TIMEOUT: Duration = RESUME_TIMEOUT.saturating_mul(2);
 /// The time of the failure and the session's number, so that the oldest sorts first.
 pub(super) type ParkingKey = (Instant, u64);
 
+/// Congestion closes no client's link, as the end of its process does. Such a session sorts as too old to be spared.
+pub(super) fn create_parking_key((failed_at, reason): (Instant, Reason), number: u64) -> ParkingKey {
+    (if reason == Reason::ClientLinkLost { failed_at - MAX_CONGESTION_OUTAGE } else { failed_at }, number)
+}
+
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct ParkingStatistics {
     pub session_count: usize,

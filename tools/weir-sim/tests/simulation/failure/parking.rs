@@ -330,7 +330,7 @@ fn sessions_that_return_in_turn_from_an_upgrade_or_a_sites_outage_are_not_evicte
 /// Clients are silent for 8 s in turn, as behind a full queue, and another one opens a stream every second.
 #[test]
 fn new_streams_evict_no_client_of_a_congested_network_but_one_that_stays_away() -> TestResult {
-    for is_service_limited in [false, true] {
+    for (is_service_limited, is_killed) in [(false, true), (true, true), (false, false), (true, false)] {
         let mut topology = create_network(7);
         if is_service_limited {
             let limits = ServiceLimits { max_streams: 60, ..ServiceLimits::default() };
@@ -351,7 +351,11 @@ fn new_streams_evict_no_client_of_a_congested_network_but_one_that_stays_away() 
                 simulation.inject_fault(Fault::Recover(clients[1 + (second / 2 + 1) % 5]))?;
             }
             if second == 20 {
-                simulation.inject_fault(Fault::Crash(clients[6]))?;
+                simulation.inject_fault(if is_killed {
+                    Fault::Crash(clients[6])
+                } else {
+                    Fault::Cut(clients[6], Direction::Both)
+                })?;
             }
             if second >= 10 {
                 downloads.push(simulation.add_stream(StreamPlan::download(clients[0], 0, 100)));
@@ -360,7 +364,9 @@ fn new_streams_evict_no_client_of_a_congested_network_but_one_that_stays_away() 
         }
         let evicted = handles.iter().map(|it| it.iter().any(|&handle| is_evicted(&simulation, handle)));
         assert_eq!(evicted.collect::<Vec<_>>(), [false, false, false, false, false, true], "{is_service_limited}");
-        assert!(downloads[45..].iter().all(|&handle| simulation.get_stream(handle).is_complete()));
+        // A killed client gives way once it is parked, and a silent one after 30 s.
+        let first_index = if is_killed { 15 } else { 45 };
+        assert!(downloads[first_index..].iter().all(|&handle| simulation.get_stream(handle).is_complete()));
     }
     Ok(())
 }
