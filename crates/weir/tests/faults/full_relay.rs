@@ -52,8 +52,6 @@ impl<'a> ConnectionSource<'a> {
         match read_item(&mut record.as_mut_slice()).unwrap() {
             Item::Frame(Frame::Welcome { token, worker_index, .. }) => Some((worker_index, token)),
             Item::Frame(Frame::Close(_)) => {
-                // The relay holds the handshake's permit until this end closes.
-                _ = self.runtime.block_on(self.connections.last_mut()?.socket.shutdown());
                 self.refusal_count += 1;
                 None
             }
@@ -103,7 +101,12 @@ fn bulk_connections_are_reserved_and_leave_half_of_the_limit() {
         let links = [(); LINK_COUNT].map(|()| source.open_connection(Purpose::Link { worker_index: None }).unwrap());
         let mut open_connections = |links: &[(u8, u64)], index| {
             for &(worker_index, token) in links {
+                let refusal_count = source.refusal_count;
                 source.open_connection(Purpose::Bulk { worker_index, token, index });
+                if source.refusal_count > refusal_count {
+                    // The relay holds the handshake's permit until this end closes.
+                    _ = source.runtime.block_on(source.connections.last_mut().unwrap().socket.shutdown());
+                }
             }
             source.refusal_count
         };
