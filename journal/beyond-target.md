@@ -41,7 +41,7 @@ One run each, on other hosts than above. Steal was 16 and 35% at the medians.
 
 ## Not traced
 
-- Six streams stayed parked at a connector after their clients had finished.
+- Six streams stayed parked at a connector after their clients had finished. That was later traced to a [lost withdrawal](bugs/lost-withdrawal.md).
 - At twice the load, one link between two relays closed with 3,362 circuits, as a failed connection. Plain TCP between those hosts took under 1 s.
 
 ## A false alarm

@@ -17,7 +17,31 @@ Found by a model tester.
 
 The simulator has `every_upload_behind_congested_relays_progresses_in_each_cycle_of_turns`. [The journal](../round-priorities.md#a-bound-on-the-cycle) has each change's figures.
 
-**Still open.** Links between relays still get very unequal rates, since each takes a different part of the CPU's delay for a queue. A session that moves onto a slow one first repeats
-up to 160 KiB that have already arrived. No test in CI shows this: the simulator has no model of a CPU, and real processes need a minute on three idle cores.
+## A link that collapsed
 
-**Cost.** Shorter turns need more acknowledgements. At a share of 10 kB/s, goodput was between equal and a third lower than before, with much noise.
+In three of nine runs of uploads before the next fix, 168 to 509 transfers paused for over 5 s, the longest for 24 to 30 s. A trace of one found a single link between relays at 5 to 75 kB/s for 30 s,
+with 190 accounts and no queue of its own, while its neighbors carried 2 to 12 MB/s.
+
+That is the rate of the [law for crowded routers](../crowded-links.md), which starts at one loss behind 100 ms of delay. A saturated CPU gives both, and its delay does not fall with the link's rate. Later traces
+showed the law starting 1 to 6 times in each run on loopback. They did not catch it on a link between relays, so its part in that collapse is inferred. Behind a saturated CPU only lasting loss now starts or
+keeps it. It can still start between two reports of saturation, 19 times in one run, and ends with the next. The test is `only_lasting_loss_shows_a_crowd_behind_a_saturated_cpu`.
+
+2,000 transfers for 30 s through eight relays on one CPU, on a machine with a load average of 80 to 140. One build had all variants behind switches.
+
+| Uploads | Runs | Mbit/s | Median of the longest pauses, s | Paused for over 5 s | Longest, s |
+|---|---|---|---|---|---|
+| Turns of a fixed size, as at first | 3 | 648, 651, 716 | 4.0 to 4.4 | 403, 509, 226 | 6.7, 23.6, 7.0 |
+| Turns that shrink | 6 | 555 to 638, and 415 and 469 in a collapse | 1.9 to 2.4 | 0, 417, 168, 0, 0, 4 | 4.9, 30.0, 27.1, 4.6, 4.0, 6.1 |
+| **Also no crowd from a single loss** | 3 | 598, 539, 686 | 2.0 to 2.2 | 0, 0, 0 | 5.0, 4.4, 4.7 |
+
+Of the downloads, 9 and 10 paused for over 5 s, up to 13.7 s, and with that change 2, up to 8.8 s, in one run. Three runs cannot show that the collapse is gone.
+
+**Cost.** Turns that shrink cost about a tenth of the upload rate, since they need more acknowledgements. At a share of 10 kB/s it was up to a third. Clients behind a crowded router get their law only
+after lasting loss while their relay is saturated.
+
+## Still open
+
+A few transfers still pause for 5 to 9 s, mostly in the first 15 s, while the relays also build 100 to 500 hops a second and carry a third of their later rate. In the traces each was a bulk lane
+that waited for its turn or for lane credit on a link between relays. Each of four hops has a cycle of 1 to 2 s, and nothing bounds their sum.
+
+**Test.** `saturated_relay.py` of tests/known-issues bounds the median transfer's longest pause at 5 s. It is 2 s there, and the longest of any is 4.9 to 5.2 s.
