@@ -50,4 +50,16 @@ The time travels in the URL's query and in the spool file's name, so that versio
 
 A period has the streams that were open in it ([console-3](bugs/console-3.md)). An index on every end would cost a fourth index entry for each row, and reading all earlier starts would scan the table. A partial index holds only open streams and those of 10 s or more. The shorter ones are found among the starts of the 10 s before the period.
 
-With 5.45 million rows in SQLite, one in 20 of them long, the scan of that index took 0.03 s for a period near the record's start, which is its worst case. That is the statement alone, on a busy machine. The run with 10 million rows was not finished, and PostgreSQL was not measured.
+With 5.45 million rows in SQLite, one in 20 of them long, the scan of that index took 0.03 s for a period near the record's start, which is its worst case. That is the statement alone, on a busy machine. PostgreSQL was not measured.
+
+A later run had 10 million rows in SQLite, which SQL had filled with the distribution of `measure_access`, and a release build on three vCPUs at a load average of 90. Each figure is the whole command, three times.
+
+| Query | Rows | Seconds |
+|---|---|---|
+| A typical user, first after the controller's start | 147 | 1.52, 0.05, 0.05 |
+| A busy user | 20,299 | 0.20 to 0.34 |
+| The busiest user and a rare service | 93 | 0.59 to 0.66 |
+| A user's half hour, a service's minute, and the record's first minute | Up to 100 | 0.05 to 0.11 |
+| The busiest user's export | 292,686 | 1.91 to 2.02 |
+
+The first figure's cause was not traced. SQLite built the index of ends in 1.8 s, which the first query after an upgrade from 0.3.0 waits for.
