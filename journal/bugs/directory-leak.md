@@ -15,6 +15,8 @@ Found by a model reviewer.
 | A placeholder under `.invalid` | A search domain can resolve it. No connector can dial an empty host |
 | Let a successor's report count before it serves | A failed upgrade would leave the old process without targets |
 
+A model tester found that a merge made every target private, since it placed them while the connectors had no keys. It now does so last: `confidentiality::merge_keeps_a_target_public_or_private`.
+
 **Cost.** One directory for each connector of 0.3.0, and one at its upgrade. Such a connector that is enrolled or rolled back at a site with private targets refuses those services until a controller has its report: 1.2 s in one run with the released binary, which also kept an open stream and a laptop of 0.3.0 working through the upgrade and the rollback. If the controllers are rolled back first, it needs `apply`. A laptop keeps what it has copied before.
 
 **Hosts and groups.** No compatible fix exists while a laptop of 0.3.0 must work. It needs every public record for the hash, and the hosts and groups of its own services among them, and all technicians verify the same head. Whoever may fetch that directory can claim to be such a laptop. [client-services.md](../client-services.md#a-compatible-design-not-built) has the design for a step after the last one.

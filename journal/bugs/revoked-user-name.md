@@ -10,6 +10,8 @@ Found by a model tester.
 
 **Fix.** It is refused with the technician's name, unless that one is revoked or named too. Revoking that technician instead would hit the new employee when a job repeats the leaver's revocation.
 
-**Left.** `access --user` and `show` take a reused name as the leaver's, whose record must stay readable.
+A model tester found that the first fix missed a leaver whom the provider had deactivated and renamed, whose account SCIM still manages.
+
+**Left.** A name whose technician still has access means that technician, whoever has it as a `userName`. `access --user` and `show` take a reused name as the leaver's, whose record must stay readable.
 
 **Test.** `scim::revocation_of_a_user_name_is_refused_unless_it_ends_the_users_access`.

@@ -11,7 +11,7 @@ use std::{
     sync::Arc,
 };
 
-use weir_directory::{Connector, Contents, Directory, GroupId, Name, Relay, Table};
+use weir_directory::{Connector, Contents, Directory, GroupId, Name, Relay, Service, Table};
 
 use crate::{
     account::{Account, Accounts, Device, Grant, Invitation, Kind, ProviderLink, UNKNOWN_GROUPS, list_changed_names},
@@ -52,11 +52,14 @@ impl Transaction<'_> {
         let own = Side { accounts: &accounts, contents: &contents, marks: &marks, inferences };
         let inferences = Inferences::new(head, self.base, base);
         let other = Side { accounts: &head.accounts, contents: head.contents(), marks: &head.marks, inferences };
-        self.merge_topology(base, &own, head, recovery);
+        let services = self.merge_topology(base, &own, head, recovery);
         self.contents.keep_revocations(other.contents);
         let pairs =
             [(self.base, head), (head, self.base)].map(|(own, opposite)| BranchPair { shared: base, own, opposite });
         self.merge_accounts(base, [&own, &other], &pairs, recovery);
+        // Only now have the connectors their keys again, which decides whose targets are private.
+        self.contents.add_target_readers(other.contents);
+        self.contents.replace_services(services);
         self.entry.scim_resources.extend(self.base.scim.merge_changes(&base.scim, &head.scim));
         pairs.iter().for_each(|pair| self.merge_withdrawals(pair));
         self.contents.restamp_differences(other.contents);
@@ -152,7 +155,14 @@ impl Transaction<'_> {
         self.base.known_hashes.contains_key(&hash) || self.entry.merged_hashes.iter().any(|(it, _)| *it == hash)
     }
 
-    fn merge_topology(&mut self, base: &Snapshot, own: &Side<'_>, head: &Snapshot, recovery: &mut Recovery) {
+    /// Returns the merged services, which it does not store.
+    fn merge_topology(
+        &mut self,
+        base: &Snapshot,
+        own: &Side<'_>,
+        head: &Snapshot,
+        recovery: &mut Recovery,
+    ) -> BTreeMap<Name, Service> {
         let versions = [own.marks, &head.marks].map(|marks| marks.topology_version);
         let is_other_later = versions[1] > versions[0];
         let (shared, other) = (base.contents(), head.contents());
@@ -171,7 +181,6 @@ impl Transaction<'_> {
         merged.users.replace_all(collect_table(&later.users));
         let mut services = later.collect_services();
         services.values_mut().for_each(|it| it.allowed_groups = translate_groups(&it.allowed_groups, &ids));
-        merged.replace_services(services);
         merged.settings.replace_all(collect_table(&later.settings));
         merged.client_defaults.replace_all(collect_table(&later.client_defaults));
         let regions = merged.relays.iter().map(|(_, relay)| (relay.region.clone(), ()));
@@ -188,6 +197,7 @@ impl Transaction<'_> {
                 "the earlier of two topology files, except for its groups and nodes; apply the current file";
             recovery.not_restored.push(description.into());
         }
+        services
     }
 
     fn merge_accounts(

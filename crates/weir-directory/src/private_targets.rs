@@ -67,6 +67,16 @@ impl Contents {
         enrolled.filter(|(name, it)| !is_reader(name, &it.site)).map(|(_, it)| it.site.clone()).collect()
     }
 
+    /// Takes from `other`, another branch, which connectors may not read private targets, where this one has no entry.
+    pub fn add_target_readers(&mut self, other: &Self) {
+        let sites = other.list_sites_without_readers();
+        for (name, _) in other.connectors.iter().filter(|(_, connector)| sites.contains(&connector.site)) {
+            if self.target_readers.get(name.as_str()).is_none() {
+                self.target_readers.insert(name.clone(), other.target_readers.get(name.as_str()) == Some(&true));
+            }
+        }
+    }
+
     /// Returns whether [`Self::set_target_reader`] is needed for these arguments.
     pub fn is_target_reader_outdated(&self, connector: &Name, is_reader: bool) -> bool {
         let Some(site) = self.connectors.get(connector.as_str()).map(|it| &it.site) else { return false };

@@ -46,15 +46,19 @@ impl Transaction<'_> {
     /// Returns why `name` cannot become a technician: it is the `userName` of a SCIM user with another account.
     pub fn find_user_name_conflict(&self, name: &Name) -> Option<String> {
         let other = self.resolve_managed_name(name).filter(|other| *other != name)?;
-        Some(format!("{name:?} is the userName of the SCIM user whose technician is {other:?}; use that name"))
+        Some(format_user_name_conflict(name, other))
     }
 
     /// Refuses a revocation of `names` that would leave the access of the SCIM user whose `userName` is `name`.
     pub fn check_revoked_name(&self, name: &Name, names: &[Name]) -> Result<(), Refusal> {
-        let keeps_access = |other: &Name| !self.is_revoked(other) && !names.contains(other);
-        let conflict =
-            self.find_user_name_conflict(name).filter(|_| self.resolve_managed_name(name).is_some_and(keeps_access));
-        conflict.map_or(Ok(()), |message| Err(refuse_input(None, message)))
+        let has_access = self.get_account(name).is_some_and(|account| !account.is_revoked)
+            || Kind::find_in_topology(&self.contents, name.as_str()).is_some();
+        match self.find_managed_name(IndexKey::UniqueName(name.as_str().into())) {
+            Some(other) if !has_access && !self.is_revoked(other) && !names.contains(other) => {
+                Err(refuse_input(None, format_user_name_conflict(name, other)))
+            }
+            _ => Ok(()),
+        }
     }
 
     fn find_external_id(&self, account: &Account) -> Option<String> {
@@ -118,4 +122,8 @@ impl Transaction<'_> {
              or `revoke`"
         ))
     }
+}
+
+fn format_user_name_conflict(name: &Name, other: &Name) -> String {
+    format!("{name:?} is the userName of the SCIM user whose technician is {other:?}; use that name")
 }

@@ -106,3 +106,22 @@ async fn client_gets_a_target_only_while_a_connector_of_its_site_reads_no_privat
     connector.send_report().await;
     assert!(!is_public(&network).await);
 }
+
+#[tokio::test]
+async fn merge_keeps_a_target_public_or_private() {
+    for (backup, is_reader) in [Some("backup.db"), None].into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut network = Network::start().await;
+        network.apply_topology(&TOPOLOGY.replace("port = 22\n", "port = 22\ntarget = 'vault'\n")).await.unwrap();
+        let (mut relay, connector) = (network.add_node("relay-0").await, network.add_node("york-0").await);
+        connector.send_edited_report(None, &[], |report| _ = report.details.take_if(|_| !is_reader)).await;
+        network.run_admin("backup @backup.db").await.unwrap();
+        network.invite("ada").await;
+        restore_and_fork(&mut network, &mut relay, backup).await;
+        network.invite("bo").await;
+        relay.synchronize_directory().await;
+        let (name, contents) = ("ssh".parse().unwrap(), relay.directory.contents());
+        let service = contents.services.get("ssh").unwrap();
+        assert_eq!(contents.get_target(&name, service).unwrap().host, "vault");
+        assert_eq!(service.target.as_ref().unwrap().host.is_empty(), is_reader, "{backup:?}");
+    }
+}

@@ -560,7 +560,11 @@ async fn revocation_of_a_user_name_is_refused_unless_it_ends_the_users_access() 
     scim.patch_resource(&renamed, json!({ "op": "replace", "path": "userName", "value": "byron" })).await;
     scim.require_success(&format!("DELETE {}", scim.create_user("bo").await), Value::Null).await;
     scim.create_resource("Users", json!({ "userName": "bo", "externalId": "successor" })).await;
-    for (user_name, name) in [("byron", "ada"), ("bo", "bo-2")] {
+    // A provider's soft deletion.
+    let operation = json!({ "op": "replace", "value": { "active": false, "userName": "former-cy" } });
+    scim.patch_resource(&scim.create_user("cy").await, operation).await;
+    scim.create_resource("Users", json!({ "userName": "cy", "externalId": "new-cy" })).await;
+    for (user_name, name) in [("byron", "ada"), ("bo", "bo-2"), ("cy", "cy-2")] {
         let error = network.run_admin(&format!("revoke {user_name} --force")).await.unwrap_err();
         assert!(error.contains(&format!("whose technician is \"{name}\"")), "{error}");
         network.run_admin(&format!("revoke {user_name} {name} --force")).await.unwrap();

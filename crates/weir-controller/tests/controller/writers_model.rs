@@ -72,6 +72,8 @@ struct Model {
     claims: BTreeMap<&'static str, &'static [&'static str]>,
     /// A catch-up has been skipped, so a token for one device keeps its groups until its use, even without other devices.
     may_lack_devices: bool,
+    /// These were revoked during a merge, which takes the groups of a name that a later staff list has left out.
+    merged_leavers: BTreeSet<String>,
     log: Vec<String>,
 }
 
@@ -238,7 +240,12 @@ impl Model {
     }
 
     async fn send_request(&mut self, line: String, body: Value) -> Option<Value> {
-        let (status, reply) = self.scim.send_request(&line, body.clone()).await;
+        let (mut status, mut reply) = self.scim.send_request(&line, body.clone()).await;
+        // On a busy machine the relay of `faults` can confirm a removal late, and a provider then repeats it.
+        while status == 503 && reply["detail"].as_str().is_some_and(|it| it.contains("fewer than half of the relays")) {
+            (status, reply) = self.scim.send_request(&line, body.clone()).await;
+            status = if status == 404 && line.starts_with("DELETE") { 204 } else { status };
+        }
         self.log.push(format!("{line} {body}: {status}"));
         assert!(status < 300 || status == 409, "{reply}: {:#?}", self.log);
         (status < 300).then_some(reply)
@@ -305,6 +312,9 @@ impl Model {
         self.connector.synchronize_directory().await;
         for (name, row) in self.rows.iter().filter(|(_, row)| row["state"] != "revoked") {
             assert!(!self.revoked_names.contains(name), "{name}: {:#?}", self.log);
+            if self.merged_leavers.remove(name) && row["groups"] == json!([]) {
+                self.groups.remove(name);
+            }
             assert_eq!(row["groups"], self.groups.get(name).cloned().unwrap_or(json!([])), "{name}: {:#?}", self.log);
         }
         let mut device_counts = BTreeMap::new();
@@ -348,6 +358,7 @@ async fn run_sequence(seed: u64, has_faults: bool) {
         revoked_names: BTreeSet::new(),
         claims: BTreeMap::new(),
         may_lack_devices: false,
+        merged_leavers: BTreeSet::new(),
         log: vec![format!("seed {seed}")],
     };
     let mut faults = if has_faults { Some(faults::Faults::start(&model).await) } else { None };

@@ -64,6 +64,14 @@ impl Faults {
             model.may_lack_devices = true;
         }
         relay.synchronize_directory().await;
+        if has_branch {
+            let mut leavers = model.rows.clone();
+            leavers.retain(|_, row| row["state"] == "revoked");
+            for user in &model.users {
+                leavers.remove(&model.find_technician(&user.path).await);
+            }
+            model.merged_leavers.extend(leavers.into_keys());
+        }
     }
 }
 
@@ -82,7 +90,10 @@ impl Model {
     async fn abandon_invitation(&mut self) {
         let name = self.choose_item(&NAMES);
         if self.run_command(format!("revoke {name}")).await.is_some() {
-            self.run_after_abandoned(&format!("invite {name} --re-enroll"), &format!("revoke {name}")).await;
+            // A repetition is refused if the name is also another technician's `userName`.
+            if self.run_command(format!("revoke {name}")).await.is_some() {
+                self.run_after_abandoned(&format!("invite {name} --re-enroll"), &format!("revoke {name}")).await;
+            }
             self.revoked_names.insert(name.into());
             self.record_revocation(name);
         }
