@@ -11,3 +11,5 @@ Found by a model developer, in a rerun of the fault scripts.
 **Test.** `repeated_pauses.py` of tests/known-issues requires 3 Mbit/s of downloads that are unfinished after 25 s. In 9 runs on five CPUs, five finished at 38 to 44 Mbit/s and four continued at 16 to 17 Mbit/s. One on an overloaded machine had 5.1 Mbit/s.
 
 After the pacer's fixes for [scale-7](scale-7.md), one run finished at 34 Mbit/s. Five of the nine earlier runs had finished too, so that shows no fix.
+
+Two later runs on four CPUs finished at 43 and 55 Mbit/s. They did not show the bug, so it is still not traced.
