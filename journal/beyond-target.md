@@ -56,4 +56,18 @@ Over 1% of the keystroke streams stayed minutes behind until the transfers had e
 ## Do the marks help on real hosts?
 
 The [marks for a queue in front of a relay's host](bugs/packet-collapse.md) were chosen in the simulator, which has no CPUs. Only separate hosts have both limits. So be403150 and
-the code with the marks run `five-times` in turn on the same 26 hosts.
+68c0adfa, which has their first form and other changes to rate control, ran in turn on the same 26 hosts. The load was that of `five-times` for 70 s, without faults or the history check. It cost 68 core-hours.
+
+| In the order of the runs | be403150 | 68c0adfa | 68c0adfa | be403150 |
+|---|---|---|---|---|
+| Steal at the median, and its range, % | 39 (18 to 71) | 44 (12 to 65) | 42 (9 to 70) | 45 (8 to 75) |
+| Goodput at the peak, Gbit/s of 8 | 3.0 | 3.4 | 4.0 | 3.0 |
+| Added keystroke p99 of Weir; of plain TCP, s | 2.3; 2.1 | 1.9; 2.7 | 1.5; 1.5 | 2.3; 3.6 |
+| Interruptions at the peak | 11,064 | 43,069 | 36,533 | 57,823 |
+| Hops built at the peak | 132,733 | 137,498 | 117,456 | 113,234 |
+| Opens refused as `busy`; failed otherwise | 120,977; 0 | 109,391; 378 | 91,891; 2 | 100,754; 0 |
+| Streams that the generator gave up at the end | 2,387 | 3,248 | 134 | 3,047 |
+| Interruptions from 40 s after the crowd | 994 | 6,974 | 198 | 0 |
+
+**The runs do not answer the question.** The newer build carried 13 to 33% more, but built as many circuits, and the interruptions vary more between runs than between builds. These hosts lost over 40% of their CPU time,
+and neither build met the queues of 10 to 30 s that the earlier runs had. In the second run, one client host's generator was 0.6 s late at p99.

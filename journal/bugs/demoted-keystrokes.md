@@ -19,6 +19,9 @@ what an outage has held up. Those bytes took a paced lane, behind the session's 
 | From all, with 4 KiB saved. Echoes after an outage of 15 s exceed that | 3, 4, 4, 72, 63, 28 |
 | **With 8 KiB saved** | 4.2, 4.1, 4.4, 4.1, 4.7, 4.8 |
 
+**The first form let an outage fill the lane.** A tester cut off a client with ten writers of 200 B/s for 40 s. Their 80 kB then left unpaced, and at 128 kbit/s new keystrokes waited 8 to 19 s instead of 2 to 4.
+The session's allowance now grows only as the far end answers. They then waited 4.1 to 5.3 s in three runs.
+
 **Cost.** A session can add 2 KiB/s and one burst of 8 KiB to the unpaced traffic.
 
 **Test.** `packet_limit::the_response_to_full_hosts_adds_little_load_and_strands_no_keystrokes` in `weir-sim`. Without the fix its slowest keystroke takes 59 to 66 s, and with it 21 to 25.

@@ -36,8 +36,15 @@ With [demoted-keystrokes](demoted-keystrokes.md) fixed too, six seeds built 1,51
 **Wrong guess: closing silent links is the amplifier.** It also discards their queues. A link that stays is silent again in each round trip, and each time sends a notice on every circuit and
 keepalives on all bulk connections of the relay. Those grew to 4,000 packets a second, and the queues to 12 s. So links between relays still close at their report deadline.
 
+**The first form took a longer route for a queue.** A tester lengthened all routes between idle relays by 150 ms. All then marked their cells, about half of 200 opens a second were refused, and sessions stayed on a
+relay that degraded afterwards. A queue now also needs a delay that varies by 50 ms, and paced cells of four clients that wait. With that, six seeds built 1,645 to 4,534 hops and had 45 to 2,059
+interruptions. A longer route with both that much jitter and such transfers is still taken for a queue, for up to 20 minutes.
+
+**On real hosts** the gain is [not shown](../beyond-target.md#do-the-marks-help-on-real-hosts).
+
 **What remains.** The queue still stands at 0.3 to 1 s for each port, and a keystroke takes 4 s at the median. A relay's links share no controller, so each keeps its minimum rate and takes the
 others' queue for TCP's. The last row lowers the later keystroke p99 from 4 to 1.6 s, but a relay beside real TCP flows would starve. Opens are hardly refused here, since a connector
 admits at least 100 a second.
 
 **Test.** `packet_limit::the_response_to_full_hosts_adds_little_load_and_strands_no_keystrokes` in `weir-sim` bounds the builds, and the interruptions that remain.
+`a_longer_route_between_all_relays_is_no_overload` fails with the first form.

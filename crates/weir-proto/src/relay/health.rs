@@ -26,6 +26,8 @@ const STANDING_THRESHOLDS_PERCENT: (u32, u32) = (125, 110);
 const STANDING_SAMPLE_COUNT: usize = 6;
 /// A path has six ports of relays in each direction, so this standing delay makes a reply look lost.
 const QUEUE_THRESHOLDS_MS: (u16, u16) = (100, 50);
+/// A longer route's delay is constant, and a queue's is not.
+const MIN_QUEUE_VARIATION_MS: u16 = 50;
 const LOAD_THRESHOLDS_PERCENT: (u8, u8) = (90, 75);
 /// The score of a backlog rises by 1 in each tick that has one, up to the first value, and otherwise falls by 1.
 const BACKLOG_THRESHOLDS: (u8, u8) = (20, 1);
@@ -196,11 +198,13 @@ pub(super) struct HealthMonitor {
     records: BTreeMap<Name, Record>,
     panel: Vec<Name>,
     load: Backlog,
+    /// Several clients' paced cells wait on its links. Without that, a delay is not this relay's queue.
+    demand: Backlog,
     /// That of most relays, by their statuses.
     pub normal_jitter: Duration,
     /// Before `normal_jitter` is subtracted.
     pub measured_impairment: Impairment,
-    /// Every recent pong on most of the nearest links has waited for long, whatever the other relays suffer.
+    /// Every recent pong on most of the nearest links has waited in a queue of Weir's traffic, whatever other relays suffer.
     pub has_standing_queue: bool,
     impairment: Impairment,
 }
@@ -234,7 +238,11 @@ impl HealthMonitor {
         };
         let was_slow = self.impairment.extra_delay_ms > 0 || self.impairment.loss_permille > 0;
         let standing_ms = self.get_common_value(|it| it.standing_ms);
-        self.has_standing_queue = passes_threshold(standing_ms, self.has_standing_queue, QUEUE_THRESHOLDS_MS);
+        let waiting_count: usize = self.records.values().filter_map(|record| record.waiting_count).sum();
+        self.demand.record_tick(waiting_count >= MIN_CONTENDING_COUNT);
+        self.has_standing_queue = passes_threshold(standing_ms, self.has_standing_queue, QUEUE_THRESHOLDS_MS)
+            && self.measured_impairment.extra_delay_ms.saturating_sub(standing_ms) >= MIN_QUEUE_VARIATION_MS
+            && self.demand.is_persistent;
         let threshold = get_threshold(self.normal_jitter, standing_ms, was_slow);
         self.impairment = self.measured_impairment.subtract_normal(self.normal_jitter, threshold);
         self.select_probes(now)

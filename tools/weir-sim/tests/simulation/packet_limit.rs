@@ -73,3 +73,36 @@ fn the_response_to_full_hosts_adds_little_load_and_strands_no_keystrokes() -> Te
     assert!(figures.interruption_count <= 3500, "{figures:?}");
     Ok(())
 }
+
+#[test]
+fn a_longer_route_between_all_relays_is_no_overload() -> TestResult {
+    for (seed, download_count) in [(1, 0), (2, 24)] {
+        let mut topology = Topology::default();
+        let relays: Vec<_> = (0..6).map(|region| topology.add_relay(region)).collect();
+        let connector = topology.add_connector(0, 0);
+        let clients: Vec<_> = (0..6).map(|region| topology.add_client(region, AccessLink::BROADBAND)).collect();
+        let (mut simulation, _) = start_simulation(topology, seed)?;
+        (simulation.expectation, simulation.steps_per_conservation_check) = (Expectation::Safety, 1000);
+        clients.iter().for_each(|&it| _ = simulation.add_stream(StreamPlan::keystrokes(it, 0, millis(200), 1 << 30)));
+        simulation.run_for(seconds(10))?;
+        for &relay in &relays {
+            for &peer in relays.iter().chain([&connector]).filter(|&&peer| peer != relay) {
+                simulation
+                    .set_link_config(LinkLocation::Pair(relay, peer), LinkConfig::default().with_delay(millis(100)));
+            }
+        }
+        for &client in clients.iter().cycle().take(download_count) {
+            simulation.add_stream(StreamPlan::download(client, 0, 2 << 20));
+        }
+        simulation.run_for(seconds(20))?;
+        let first_index = simulation.streams().len();
+        for &client in clients.iter().cycle().take(1500) {
+            simulation.add_stream(StreamPlan::download(client, 0, 100));
+            simulation.run_for(millis(4))?;
+        }
+        simulation.run_for(seconds(10))?;
+        let failed_count = simulation.streams()[first_index..].iter().filter(|it| !it.is_complete()).count();
+        assert_eq!(failed_count, 0, "seed {seed}");
+    }
+    Ok(())
+}

@@ -157,7 +157,8 @@ impl Engine {
         let budget = &mut session.interactive_allowance;
         // A stream's first write is a request or a reply.
         if stream.send.end() > size as u64 {
-            stream.typing.record_write(now, idle_time, (size, stream.send.unsent()), &mut budget.typing);
+            let answered_at = session.subflows.iter().map(|it| it.answered_at).max().unwrap_or_default();
+            stream.typing.record_write(answered_at, idle_time, (size, stream.send.unsent()), &mut budget.typing);
         }
         if has_paced_backlog && size <= KEYSTROKE_SIZE && !is_read_full {
             budget.overflow_indexes.insert(stream.id.index);

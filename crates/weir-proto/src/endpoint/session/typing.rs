@@ -14,7 +14,8 @@ const MAX_TYPED_SIZE: usize = 8 << 10;
 /// A longer pause earns nothing more, so that a reply on an idle stream is not taken for keystrokes.
 const MAX_EARNING_TIME: Duration = Duration::from_secs(1);
 
-/// What the keystrokes of a session's streams may send together.
+/// What the keystrokes of a session's streams may send together. Its clock is that of the far end's answers, so an outage
+/// adds nothing to what then leaves at once.
 #[derive(Debug)]
 pub(super) struct TypingBudget(TokenBucket);
 
@@ -36,10 +37,11 @@ impl TypingState {
         self.is_backlog_typed
     }
 
-    /// `size` bytes were written after `idle_time`, and the stream now has `unsent_size` bytes to send.
+    /// `size` bytes were written after `idle_time`, and the stream now has `unsent_size` bytes to send. The session's
+    /// last answered message left at `answered_at`.
     pub(super) fn record_write(
         &mut self,
-        now: Instant,
+        answered_at: Instant,
         idle_time: Duration,
         (size, unsent_size): (usize, usize),
         budget: &mut TypingBudget,
@@ -50,7 +52,7 @@ impl TypingState {
         self.is_backlog_typed = size <= credit
             && (self.is_backlog_typed || unsent_size == size)
             && unsent_size <= 2 * MAX_TYPED_SIZE
-            && budget.0.refill(now) >= size;
+            && budget.0.refill(answered_at) >= size;
         budget.0.spend(if self.is_backlog_typed { size } else { 0 });
     }
 }
@@ -73,6 +75,20 @@ mod tests {
             typed_size += if state.is_backlog_typed() { size } else { 0 };
         }
         typed_size / 100
+    }
+
+    #[test]
+    fn an_outage_of_any_length_adds_one_burst_of_typed_bytes() {
+        let (mut budget, answered_at) = (TypingBudget::default(), Instant::ZERO + Duration::from_secs(100));
+        let mut states: [TypingState; 10] = Default::default();
+        let mut typed_size = 0;
+        for count in 1..=400 {
+            for state in &mut states {
+                state.record_write(answered_at, Duration::from_millis(100), (20, 20 * count), &mut budget);
+                typed_size += if state.is_backlog_typed() { 20 } else { 0 };
+            }
+        }
+        assert!((MAX_TYPED_SIZE / 2..=MAX_TYPED_SIZE).contains(&typed_size), "{typed_size}");
     }
 
     #[test]
