@@ -229,7 +229,8 @@ impl Transaction<'_> {
         if let Some(message) = self.find_scim_group_conflict(name, &account, &groups) {
             return Err(refuse_input(*line, message));
         }
-        if account.get_scim_id().is_some() {
+        // A branch that is not merged yet may have given the technician to SCIM.
+        if account.get_scim_id().is_some() || self.find_recent_restoration().is_some() {
             self.record_withdrawal(crate::withdrawals::Withdrawal::Groups(name.clone()));
         }
         account.set_groups(groups, self.entry.version);
@@ -305,7 +306,7 @@ impl Transaction<'_> {
         // and a replacement could add to them, so it loses all. The next enrollment replaces the entry.
         let no_access = IdentityOverride { minimum_generation: 0, groups: Some(Vec::new()) };
         let loses_group = |previous: &Account| previous.get_effective_groups().iter().any(|it| !groups.contains(it));
-        let is_restored = self.is_recent(self.marks.restored_at) || self.is_recent(self.marks.incomplete_at);
+        let is_restored = self.find_recent_restoration().is_some();
         if oldest_generation.is_some() || entry.is_some_and(|it| it.groups.is_some() && *it != no_access) {
             let minimum_generation = entry.map_or(0, |it| it.minimum_generation).max(oldest_generation.unwrap_or(0));
             self.contents

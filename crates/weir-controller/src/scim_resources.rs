@@ -76,6 +76,14 @@ impl ResourceKind {
         }
     }
 
+    /// Returns the attribute that decides who may sign in as a user, or what a group's members may reach.
+    pub fn get_identifier_attribute(self) -> &'static str {
+        match self {
+            Self::User => "externalId",
+            Self::Group => "displayName",
+        }
+    }
+
     /// `attributes` are in the form of the schema.
     pub fn list_index_keys(self, attributes: &Value) -> Vec<IndexKey> {
         let unique_name = attributes[self.get_unique_attribute()].as_str();

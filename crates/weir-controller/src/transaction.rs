@@ -196,6 +196,11 @@ impl<'a> Transaction<'a> {
         time > 0 && self.now < time + self.config.credential_lifetime.as_secs()
     }
 
+    /// Returns when the log last turned out to be behind or incomplete, if that is recent.
+    pub fn find_recent_restoration(&self) -> Option<UnixSeconds> {
+        Some(self.marks.restored_at.max(self.marks.incomplete_at)).filter(|time| self.is_recent(*time))
+    }
+
     pub fn has_changes(&self) -> bool {
         let LogEntry { audit, deliveries, merged_hashes, recoveries, .. } = &self.entry;
         if self.is_discarded {

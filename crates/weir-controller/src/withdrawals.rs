@@ -29,6 +29,8 @@ pub(crate) enum Withdrawal {
     Subject(Name),
     /// An admin or a login has set the groups of a SCIM user.
     Groups(Name),
+    /// SCIM has set [`ResourceKind::get_identifier_attribute`].
+    Identifier(ResourceKind, u64),
 }
 
 /// The version of the entry with the latest of each.
@@ -65,11 +67,39 @@ impl BranchPair<'_> {
         let has_ended = own.is_none_or(|own| !own.is_active && opposite.is_active);
         (has_ended && (is_granted || kind == ResourceKind::Group)).then_some((version, own))
     }
+
+    /// Returns the opposite resource `id` with the own identifier, if that has been set after an opposite change of it.
+    fn find_corrected_resource(&self, kind: ResourceKind, id: u64) -> Option<Resource> {
+        let [shared, own, opposite] = [self.shared, self.own, self.opposite].map(|it| it.scim.get_resource(kind, id));
+        let (shared, own, opposite, key) = (shared?, own?, opposite?, kind.get_identifier_attribute());
+        self.find_later_version(&Withdrawal::Identifier(kind, id), opposite.version)?;
+        let [shared_value, own_value, value] = [shared, own, opposite].map(|it| it.parse_attributes()[key].take());
+        if value == shared_value || value == own_value {
+            return None;
+        }
+        // The other attributes are those that the comparison of values keeps.
+        let is_opposite_kept = own == shared || (own.is_active && !opposite.is_active);
+        let resource = if is_opposite_kept { opposite } else { own };
+        let mut attributes = resource.parse_attributes();
+        attributes[key] = own_value;
+        attributes.as_object_mut()?.retain(|_, value| !value.is_null());
+        Some(Resource { attributes: attributes.to_string(), name: own.name.clone(), ..resource.clone() })
+    }
 }
 
 impl Transaction<'_> {
     pub fn record_withdrawal(&mut self, withdrawal: Withdrawal) {
         self.entry.withdrawals.push((withdrawal, self.entry.version));
+    }
+
+    /// Providers repeat whole resources, so it records only the first request after a restoration, which is later than
+    /// any branch that the restoration has lost.
+    pub fn confirm_identifier(&mut self, kind: ResourceKind, id: u64) {
+        let withdrawal = Withdrawal::Identifier(kind, id);
+        let recorded_at = self.base.withdrawals.get(&withdrawal).map(|version| version / 1000);
+        if self.find_recent_restoration().is_some_and(|time| recorded_at <= Some(time)) {
+            self.record_withdrawal(withdrawal);
+        }
     }
 
     /// Keeps the withdrawals of `pair.own`, and ends the opposite SCIM resources that they concern.
@@ -78,11 +108,10 @@ impl Transaction<'_> {
             if self.base.withdrawals.get(withdrawal).is_none_or(|stored| *stored < version) {
                 self.entry.withdrawals.push((withdrawal.clone(), version));
             }
-            if let Withdrawal::Resource(kind, id) = *withdrawal
-                && let Some((_, resource)) = pair.find_ended_resource(kind, id)
-            {
-                self.entry.scim_resources.push((kind, id, resource.cloned()));
-            }
+            let (Withdrawal::Resource(kind, id) | Withdrawal::Identifier(kind, id)) = *withdrawal else { continue };
+            let ended = pair.find_ended_resource(kind, id).map(|(_, resource)| resource.cloned());
+            let resource = ended.or_else(|| pair.find_corrected_resource(kind, id).map(|it| Some(Arc::new(it))));
+            self.entry.scim_resources.extend(resource.map(|resource| (kind, id, resource)));
         }
     }
 
@@ -100,17 +129,23 @@ impl Transaction<'_> {
         let Some(link) = account.provider.as_deref_mut() else { return };
         let links = [shared_account, own_account].map(|account| account?.provider.as_deref());
         let [shared_subject, own_subject] = links.map(|link| link?.subject.clone());
-        if link.subject != shared_subject && link.subject != own_subject && is_later(Withdrawal::Subject(name.clone()))
+        let is_corrected =
+            link.scim_id.is_some_and(|id| pair.find_corrected_resource(ResourceKind::User, id).is_some());
+        if link.subject != shared_subject
+            && link.subject != own_subject
+            && (is_corrected || is_later(Withdrawal::Subject(name.clone())))
         {
-            link.subject = own_subject;
+            link.subject = own_subject.clone();
             let is_shared = |generation| own_account.is_some_and(|it| it.find_device(generation).is_some());
             account.devices.retain(|device| !device.is_signed_in || is_shared(device.generation));
         }
         let Some(user_id) = link.scim_id else { return };
-        let find_group = |group_id: u64| -> Option<GroupId> {
-            let group_name = pair.opposite.scim.get_resource(ResourceKind::Group, group_id)?.name.as_ref()?;
+        let find_group_in = |branch: &Snapshot, group_id: u64| -> Option<GroupId> {
+            let group_name = branch.scim.get_resource(ResourceKind::Group, group_id)?.name.as_ref()?;
             self.contents.groups.get(group_name.as_str()).copied()
         };
+        let find_group = |group_id| find_group_in(pair.opposite, group_id);
+        let is_held = |group: &GroupId| shared_account.iter().chain(&own_account).any(|it| it.groups.contains(group));
         let is_removed = |&mut group_id: &mut u64| {
             links.iter().flatten().all(|it| !it.scim_groups.contains(&group_id))
                 && (is_later(Withdrawal::Member { group_id, user_id })
@@ -119,12 +154,23 @@ impl Transaction<'_> {
         };
         let removed_groups: Vec<_> = link.scim_groups.extract_if(.., is_removed).filter_map(find_group).collect();
         account.groups.retain(|group| !removed_groups.contains(group));
-        if is_later(Withdrawal::Groups(name.clone())) {
-            let is_held =
-                |group: &GroupId| shared_account.iter().chain(&own_account).any(|it| it.groups.contains(group));
+        if let Some(own_account) = own_account.filter(|_| is_later(Withdrawal::Groups(name.clone()))) {
             let is_managed = |group: &GroupId| link.scim_groups.iter().any(|id| find_group(*id) == Some(*group));
             account.groups.retain(|group| is_held(group) || is_managed(group));
+            let own_ids = || links[1].iter().flat_map(|it| &it.scim_groups);
+            let is_unmanaged = |group: &&GroupId| own_ids().all(|id| find_group_in(pair.own, *id) != Some(**group));
+            // The join keeps the own additions.
+            let shared_groups = shared_account.iter().flat_map(|it| &it.groups);
+            account.groups.extend(shared_groups.filter(|it| own_account.groups.contains(it)).filter(is_unmanaged));
         }
+        for &id in
+            link.scim_groups.iter().filter(|id| pair.find_corrected_resource(ResourceKind::Group, **id).is_some())
+        {
+            account.groups.retain(|group| Some(*group) != find_group(id) || is_held(group));
+            account.groups.extend(find_group_in(pair.own, id));
+        }
+        account.groups.sort_unstable();
+        account.groups.dedup();
         let Some((version, resource)) = pair.find_ended_resource(ResourceKind::User, user_id) else { return };
         if resource.is_none() && pair.shared.scim.get_resource(ResourceKind::User, user_id).is_none() {
             // As after any deletion, the subject stays, so that no login creates another account.
@@ -133,6 +179,12 @@ impl Transaction<'_> {
             let subject = attributes["externalId"].as_str().map(|id| Arc::new(self.create_subject(id)));
             (link.subject, link.scim_id) = (link.subject.take().or(subject), None);
             (link.scim_groups, account.groups) = Default::default();
+            // The provider has created the user again since, so only what the deleted one had ends.
+            if links[1].is_some_and(|own| own.scim_id.is_some_and(|id| id > version)) {
+                link.subject = own_subject;
+                (account.devices, account.invitations, account.grants) = Default::default();
+                return;
+            }
         }
         if !account.is_revoked {
             link.deactivation_version = version;

@@ -36,6 +36,8 @@ pub(super) struct Edit<'a> {
     pub members: BTreeMap<u64, bool>,
     /// No user outside `members` is a member afterwards.
     pub has_all_members: bool,
+    /// The request sets [`ResourceKind::get_identifier_attribute`], perhaps to its present value.
+    pub has_identifier: bool,
     step_count: usize,
 }
 
@@ -49,6 +51,7 @@ impl<'a> Edit<'a> {
             attributes: json!({}),
             members: BTreeMap::new(),
             has_all_members: true,
+            has_identifier: true,
             step_count: 0,
         };
         edit.members.extend(resources.iter_members(id).map(|id| (id, false)));
@@ -67,8 +70,16 @@ impl<'a> Edit<'a> {
         attributes: Value,
         body: &Value,
     ) -> Result<Self, Failure> {
-        let mut edit =
-            Self { resources, kind, id, attributes, members: BTreeMap::new(), has_all_members: false, step_count: 0 };
+        let mut edit = Self {
+            resources,
+            kind,
+            id,
+            attributes,
+            members: BTreeMap::new(),
+            has_all_members: false,
+            has_identifier: false,
+            step_count: 0,
+        };
         let refuse_syntax = |detail| Failure::create_bad_request("invalidSyntax", detail);
         let operations = get_member(body, "Operations").and_then(Value::as_array).filter(|list| !list.is_empty());
         for element in operations.ok_or(refuse_syntax("the body has no Operations"))? {
@@ -145,6 +156,7 @@ impl<'a> Edit<'a> {
         let Some(attribute) = find_attribute(list_attributes(self.kind), &path.attribute) else {
             return if is_ignored_attribute(&path.attribute) { Ok(()) } else { Err(refuse_path()) };
         };
+        self.has_identifier |= attribute.name == self.kind.get_identifier_attribute();
         let value = match (operation, &path.sub_attribute) {
             (Operation::Remove, None) => Value::Null,
             (Operation::Remove, Some(name)) => json!({ name: null }),

@@ -50,6 +50,9 @@ impl Transaction<'_> {
         if previous.is_some_and(|it| !it.is_active) {
             self.record_withdrawals(kind, id, edit.as_ref());
         }
+        if previous.is_some() && edit.as_ref().is_some_and(|edit| edit.has_identifier) {
+            self.confirm_identifier(kind, id);
+        }
         let version = previous.map_or(0, |it| it.version);
         let is_removal = edit.as_ref().is_some_and(Edit::has_removal);
         let resource = edit.map(|edit| Resource { attributes: edit.attributes.to_string(), name, is_active, version });

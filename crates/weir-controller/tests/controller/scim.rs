@@ -658,3 +658,41 @@ async fn merged_staff_list_takes_no_group_from_a_deactivated_user() {
     scim.patch_resource(&users[0], create_activation(true)).await;
     assert_eq!(scim.get_groups("ada").await, json!(["field"]));
 }
+
+/// The lost branch has made a mistake, and the later request sets the value that the restored database has.
+#[tokio::test]
+async fn correction_without_an_effect_outlasts_a_mistake_in_another_branch() {
+    let provider = Provider::start().await;
+    ["id-ada", "id-bo", "id-cy", "wrong"].into_iter().for_each(|subject| provider.set_claims(subject, json!({})));
+    let mut scim = Scim::start(Some(&provider)).await;
+    let (mut relay, users) = (scim.api.network.add_node("relay-0").await, [scim.create_user("ada").await]);
+    let group = scim.create_group("field", &users).await;
+    scim.api.network.invite("bo --group field").await;
+    scim.api.network.run_admin("backup @backup").await.unwrap();
+    let create_operation = |path: &str, value: &str| json!({ "op": "replace", "path": path, "value": value });
+    scim.patch_resource(&users[0], create_operation("externalId", "wrong")).await;
+    scim.patch_resource(&group, create_operation("displayName", "ops")).await;
+    let intruder = provider.sign_in(&scim.api.network, "wrong", "intruder").await.unwrap();
+    scim.create_user("bo").await;
+    scim.api.network.run_admin("set-groups bo ops").await.unwrap_err();
+    scim.api.network.run_admin("set-groups bo --none").await.unwrap();
+    let lost_user = scim.create_user("cy").await;
+    let lost_laptop = provider.sign_in(&scim.api.network, "id-cy", "lost").await.unwrap();
+
+    restore_and_fork(&mut scim.api.network, &mut relay, Some("backup")).await;
+    scim.patch_resource(&users[0], create_operation("externalId", "id-ada")).await;
+    scim.patch_resource(&group, create_operation("displayName", "field")).await;
+    scim.api.network.run_admin("set-groups bo field").await.unwrap();
+    scim.send_request(&format!("DELETE {lost_user}"), Value::Null).await;
+    scim.create_user("cy").await;
+    relay.synchronize_directory().await;
+
+    assert!(relay.admit_node(&intruder).is_err() && relay.admit_node(&lost_laptop).is_err());
+    provider.sign_in(&scim.api.network, "wrong", "other").await.unwrap_err();
+    for name in ["ada", "cy"] {
+        let laptop = provider.sign_in(&scim.api.network, &format!("id-{name}"), name).await.unwrap();
+        assert_eq!(laptop.identity.name().as_str(), name);
+    }
+    assert_eq!([scim.get_groups("ada").await, scim.get_groups("bo").await], [json!(["field"]), json!(["field"])]);
+    assert_eq!(scim.require_success(&format!("GET {group}"), Value::Null).await["displayName"], "field");
+}
