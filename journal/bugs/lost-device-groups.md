@@ -1,6 +1,6 @@
 # lost-device-groups: a device whose enrollment is lost keeps withdrawn groups
 
-Status: fixed
+Status: fixed, unless the restoration looks like a restart
 
 Found by a model tester.
 
@@ -14,4 +14,4 @@ Found by a model tester.
 
 **Cost.** That name's first enrollment changes the directory. Applying the rule without a restoration would delay all such enrollments, so it misses a backup that has every entry except the lost enrollment, which no controller can tell from a restart.
 
-**Test.** `merge::withdrawn_group_ends_for_a_device_whose_enrollment_is_lost`.
+**Test.** `merge::withdrawn_group_ends_for_a_device_whose_enrollment_is_lost`. `known_issues::withdrawn_group_ends_for_a_lost_device_after_a_restoration_that_looks_like_a_restart` is expected to fail.

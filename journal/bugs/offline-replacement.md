@@ -8,6 +8,6 @@ Found by a model tester.
 
 **Cause.** Only a command other than `status` recorded the new credential.
 
-**Fix.** Unless the database shows the name to be free, the command uses the new credential at once. If no controller accepts it within 5 s, it says what is pending, and `status` completes that too.
+**Fix.** The command uses the new credential at once. It first did so only for a name in use, which a model tester showed to miss an earlier offline credential that was never used. If no controller accepts it within 5 s, it says what is pending, and `status` completes that too.
 
 **Test.** `admin::offline_admin_revokes_the_earlier_credential_at_once_or_with_its_first_status`.

@@ -1,6 +1,6 @@
 # wrong-diagnosis: a verdict blames one end of a link that has two
 
-Status: fixed
+Status: the sentence is fixed, and the code is open
 
 Found by a model developer, in the simulator.
 
@@ -12,4 +12,4 @@ Found by a model developer, in the simulator.
 
 **Not built.** Each link's capacity estimate could clear a relay whose other link has been faster. It measures the port's other direction, so it would still be a guess for a port that limits only what it sends.
 
-**Test.** `diagnosis::verdict_does_not_rule_out_the_one_relay_whose_port_is_narrow` in the simulator.
+**Test.** `diagnosis::verdict_does_not_rule_out_the_one_relay_whose_port_is_narrow` in the simulator. `diagnosis::known_issues::one_narrow_relay_port_has_the_code_of_the_relays` is expected to fail.

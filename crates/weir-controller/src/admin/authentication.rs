@@ -136,15 +136,9 @@ impl Transaction<'_> {
     }
 }
 
-fn find_device<'a>(snapshot: &'a Snapshot, certificate: &AdminCertificate) -> Option<&'a Device> {
+pub(super) fn find_device<'a>(snapshot: &'a Snapshot, certificate: &AdminCertificate) -> Option<&'a Device> {
     let account = snapshot.get_account(&certificate.body.name).filter(|account| account.kind == Kind::Admin)?;
     account.find_device(certificate.body.generation)
-}
-
-/// Returns whether recording `certificate` would revoke an earlier credential of its name.
-pub(super) fn is_replacement(snapshot: &Snapshot, certificate: &AdminCertificate) -> bool {
-    let account = snapshot.get_account(&certificate.body.name).filter(|account| account.kind == Kind::Admin);
-    account.is_some_and(|it| it.devices.iter().any(|device| device.generation < certificate.body.generation))
 }
 
 /// Returns the expiry of `certificate`, which has a valid signature, if it is still accepted.

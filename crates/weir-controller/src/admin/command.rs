@@ -469,10 +469,8 @@ impl AdminRun<'_> {
 
     async fn add_admin(&self, name: Name, role: AdminRole, path: &Path, is_offline: bool) -> Result<String, Error> {
         check_creatable(path)?;
-        let mut needs_activation = false;
         let credential = if is_offline {
-            needs_activation =
-                !check_offline_name(&self.context.controller, &self.context.state_directory, &name).await?;
+            check_offline_name(&self.context.controller, &self.context.state_directory, &name).await?;
             self.issue_credential(name, role)?
         } else {
             let key = SigningKey::generate(&mut rand::rng());
@@ -487,7 +485,7 @@ impl AdminRun<'_> {
         };
         create_file(path, |temporary| credential.save(temporary))?;
         // The file comes first, because the earlier credential may be the only other one.
-        if needs_activation {
+        if is_offline {
             let result = activate_credential(&self.select_controllers(credential), &self.context.dialer).await;
             result.inspect_err(|_| _ = std::fs::remove_file(path))?;
         }

@@ -2,7 +2,7 @@
 
 use super::{
     api::{AdminCertificate, AdminReply, AdminRequest, AdminResponse, AdminRole, RequestOptions, SKIP_CONTEXT},
-    authentication::is_replacement,
+    authentication::find_device,
     authorization::Principal,
     execution::Command,
 };
@@ -29,8 +29,9 @@ impl Controller {
         let mut is_replicated = true;
         let reply = match request {
             AdminRequest::GetStatus => {
-                // The status must also work while no write does, and the next command repeats this one.
-                if is_replacement(&self.get_snapshot(), certificate) {
+                // A first use revokes the name's earlier credentials. The status must also work while no write does,
+                // and the next command repeats this one.
+                if self.check_caught_up().is_ok() && find_device(&self.get_snapshot(), certificate).is_none() {
                     let _ = self.record_admin(certificate).await;
                 }
                 AdminReply::Problems(self.find_problems().await?)

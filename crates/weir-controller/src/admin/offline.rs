@@ -25,12 +25,12 @@ const FIRST_USE_TIMEOUT: Duration = Duration::from_secs(5);
 const DATABASE_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Refuses a name whose credential the controller would refuse. Without the database, it uses the replica's copy of the
-/// log. Returns whether the name is known to be free.
+/// log.
 pub(super) async fn check_offline_name(
     config: &ControllerConfig,
     state_directory: &StateDirectory,
     name: &Name,
-) -> Result<bool, Error> {
+) -> Result<(), Error> {
     let key_file = KeyFile::load(state_directory)?;
     let copy = load_copied_snapshot(state_directory, &key_file);
     let load_database = async {
@@ -43,17 +43,13 @@ pub(super) async fn check_offline_name(
     let stored = timeout(DATABASE_TIMEOUT, load_database).await;
     match stored.unwrap_or(Err(sqlx::Error::Io(std::io::ErrorKind::TimedOut.into()).into())) {
         // A restored database is behind the copy until the controller starts.
-        Ok(stored) => {
-            let snapshot = std::cmp::max_by_key(copy, stored, Snapshot::version);
-            check_admin_name(&snapshot, name)?;
-            Ok(snapshot.version() > 0 && snapshot.get_account(name).is_none_or(|it| it.devices.is_empty()))
-        }
+        Ok(stored) => check_admin_name(&std::cmp::max_by_key(copy, stored, Snapshot::version), name)?,
         Err(error) => {
             check_admin_name(&copy, name)?;
             eprintln!("The database cannot tell whether {name:?} is in use: {error}");
-            Ok(false)
         }
     }
+    Ok(())
 }
 
 /// Presents `credential` to a controller, which checks its name and revokes the name's earlier credential.

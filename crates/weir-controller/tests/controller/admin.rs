@@ -346,14 +346,20 @@ async fn node_is_outdated_although_the_newest_directory_is_recent() {
 
 #[tokio::test]
 async fn offline_admin_revokes_the_earlier_credential_at_once_or_with_its_first_status() {
-    for is_running in [true, false] {
+    for (is_running, is_earlier_unused) in [(true, false), (false, false), (true, true), (false, true)] {
         let mut network = Network::start().await;
         let [earlier, later] = ["earlier", "later"].map(|name| {
             let mut context = network.create_admin_context();
             context.admin.credential = Some(network.get_path(name));
             context
         });
-        network.run_admin("add-admin eve --output @earlier").await.unwrap();
+        if is_earlier_unused {
+            network.stop_replica(0).await;
+            network.run_admin("add-admin eve --offline --output @earlier").await.unwrap();
+            network.start_without_relays().await;
+        } else {
+            network.run_admin("add-admin eve --output @earlier").await.unwrap();
+        }
         if !is_running {
             network.stop_replica(0).await;
         }

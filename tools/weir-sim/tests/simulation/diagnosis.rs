@@ -225,27 +225,48 @@ fn a_release_that_a_failing_circuit_has_lost_is_reported_again() -> TestResult {
     Ok(())
 }
 
-/// With a short queue, the relay's other links show nothing.
+/// Returns a verdict for an endpoint's link, although one relay's port is the limit. With a short queue, the relay's other
+/// links show nothing.
+fn find_endpoint_verdict() -> Option<PathDiagnosis> {
+    let ports = ["rate=10 queue=10", "rate=5 queue=10", "rate=20 queue=5"];
+    let trials = (0..3).flat_map(|index| [(index, true), (index, false)]);
+    ports.into_iter().flat_map(|port| trials.clone().map(move |it| (port, it))).find_map(
+        |(port, (index, is_download))| {
+            let (mut simulation, client) = start_simulation(create_topology(3), 1).unwrap();
+            simulation.expectation = Expectation::Safety;
+            let relay = simulation.topology().select_hosts(Role::Relay).into_iter().nth(index).unwrap();
+            // Only what the relay sends is limited, as by a provider's cap.
+            simulation.set_link_config(weir_sim::LinkLocation::Uplink(relay), port.parse().unwrap());
+            simulation.add_stream(if is_download { StreamPlan::download } else { StreamPlan::upload }(
+                client,
+                0,
+                1 << 40,
+            ));
+            simulation.run_for(seconds(8)).unwrap();
+            let mut network = Network::new((simulation, client));
+            (0..2).filter_map(|_| network.measure_path()).find(|diagnosis| {
+                let bottleneck = if is_download { diagnosis.download } else { diagnosis.upload }.bottleneck;
+                matches!(bottleneck, Bottleneck::AccessLink | Bottleneck::SiteUplink)
+            })
+        },
+    )
+}
+
 #[test]
 fn verdict_does_not_rule_out_the_one_relay_whose_port_is_narrow() {
-    let mut verdicts = Vec::new();
-    for (index, is_download) in (0..3).flat_map(|index| [(index, true), (index, false)]) {
-        let (mut simulation, client) = start_simulation(create_topology(3), 1).unwrap();
-        simulation.expectation = Expectation::Safety;
-        let relay = simulation.topology().select_hosts(Role::Relay).into_iter().nth(index).unwrap();
-        // Only what the relay sends is limited, as by a provider's cap.
-        simulation.set_link_config(weir_sim::LinkLocation::Uplink(relay), "rate=10 queue=10".parse().unwrap());
-        simulation.add_stream(if is_download { StreamPlan::download } else { StreamPlan::upload }(client, 0, 1 << 40));
-        simulation.run_for(seconds(8)).unwrap();
-        let mut network = Network::new((simulation, client));
-        for diagnosis in (0..2).filter_map(|_| network.measure_path()) {
-            let bottleneck = if is_download { diagnosis.download } else { diagnosis.upload }.bottleneck;
-            if Bottleneck::SEGMENTS.contains(&bottleneck) {
-                assert!(diagnosis.to_string().contains("relay"), "relay {index}: {diagnosis}");
-                verdicts.push(bottleneck);
-            }
-        }
+    let mut diagnosis = find_endpoint_verdict().expect("a narrow relay port gives an endpoint's verdict");
+    assert!(diagnosis.to_string().contains("relay's port, and it is unknown which"), "{diagnosis}");
+    for bottleneck in [Bottleneck::AccessLink, Bottleneck::SiteUplink] {
+        (diagnosis.download.bottleneck, diagnosis.upload.bottleneck) = (bottleneck, Bottleneck::TooLittleTraffic);
+        assert!(diagnosis.to_string().contains("relay's port, and it is unknown which"), "{diagnosis}");
     }
-    println!("{verdicts:?}");
-    assert!(!verdicts.is_empty());
+}
+
+mod known_issues {
+    /// See `journal/bugs/wrong-diagnosis.md`.
+    #[test]
+    #[should_panic(expected = "the code names an endpoint's link")]
+    fn one_narrow_relay_port_has_the_code_of_the_relays() {
+        assert_eq!(super::find_endpoint_verdict(), None, "the code names an endpoint's link");
+    }
 }
