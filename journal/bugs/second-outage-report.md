@@ -31,6 +31,8 @@ A second sweep, of keystrokes only, still has one late report at the client in 4
 On real processes, the tester's case still had 1 late report in 50 streams, where it had 6 in 120. The second cut came 0.17 s after the client's resumption, and the connector logged it only at the return. It was not traced.
 The `Routing` may have arrived while the ping with the new interval was lost.
 
+A second tester found no late report with new clients, and 1 in 40 with those of a4364f9b.
+
 **Cost.** One `Progress` a second for a session in that state, which a `Routing` ends.
 
 **Test.** `failure::breaks::both_ends_report_an_outage_that_follows_a_clients_brief_return`, `both_ends_report_the_loss_of_a_circuit_that_has_just_ended_an_outage` and `a_client_dates_a_silent_link_by_its_sessions_unanswered_message` in the simulator.

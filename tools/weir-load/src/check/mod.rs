@@ -63,6 +63,7 @@ pub fn check_history(records: &[StreamRecord], logs: &[NodeLog], report_timeout:
         by_id: HashMap::new(),
         by_socket: SocketIndex::new(records),
         logged_ids: HashSet::new(),
+        in_process_logs: logs.iter().filter(|log| log.is_in_process).map(|log| log.name.as_str()).collect(),
         report_timeout,
         report: CheckReport::default(),
     };
@@ -112,6 +113,7 @@ struct Checker<'a> {
     by_socket: SocketIndex<'a>,
     /// The streams for which some node logged a reset.
     logged_ids: HashSet<u64>,
+    in_process_logs: HashSet<&'a str>,
     report_timeout: Duration,
     report: CheckReport,
 }
@@ -239,10 +241,10 @@ impl<'a> Checker<'a> {
                 );
             }
             // The far node has nothing to report if the stream had not reached it or was finishing there.
-            // A client inside a generator has no socket, and a record of each stream that has opened. An open whose
-            // circuit has resumed can still be refused, or be repeated at a replica under another id.
-            let is_resumed_open =
-                outcome == Some(BreakKind::Resumed) && event.local_address.is_none() && event.confirmed_offset == 0;
+            // An open whose circuit has resumed can still be refused, or be repeated at a replica under another id.
+            let is_resumed_open = outcome == Some(BreakKind::Resumed)
+                && event.confirmed_offset == 0
+                && self.in_process_logs.contains(log_name);
             let is_unopened = record.is_none() && (outcome == Some(BreakKind::Refused) || is_resumed_open);
             let is_far_exempt = is_unopened
                 || is_withdrawn

@@ -18,6 +18,8 @@ use crate::history::{Side, StreamRecord, read_json_lines};
 #[derive(Clone, Debug)]
 pub struct NodeLog {
     pub name: String,
+    /// The log is that of the clients inside a generator, whose history has a record of each stream that has opened.
+    pub is_in_process: bool,
     pub events: Vec<BreakEvent>,
 }
 
@@ -75,12 +77,12 @@ impl NodeLog {
             BreakKind::Interrupted => interrupted_ids.insert(event.stream_id.clone()) | true,
             kind => interrupted_ids.remove(&event.stream_id) || kind != BreakKind::Refused,
         });
-        Ok(Self { name: path.display().to_string(), events })
+        Ok(Self { name: path.display().to_string(), is_in_process: false, events })
     }
 
     /// Loads the events that in-process clients wrote to a history, and joins them to that history's `records`.
     pub fn load_from_history(path: &Path, records: &[StreamRecord]) -> Result<Self, Error> {
-        let mut log = Self::load(path)?;
+        let mut log = Self { is_in_process: true, ..Self::load(path)? };
         let keys: HashMap<&str, _> = records
             .iter()
             .filter_map(|record| Some((record.stream_id.as_deref()?, (record.id?, record.side))))

@@ -50,7 +50,7 @@ impl Scenario {
                 peer_address: record.local_address,
                 record_key: None,
             });
-            NodeLog { name: name.into(), events: events.into() }
+            NodeLog { name: name.into(), is_in_process: false, events: events.into() }
         };
         let records =
             vec![create_record(Side::Generator, 1000, 500, 7000), create_record(Side::Service, 2000, 9000, 400)];
@@ -139,17 +139,18 @@ fn interrupted_open_needs_no_far_report_only_if_it_is_refused() {
 }
 
 #[test]
-fn resumed_open_needs_no_far_report_only_without_a_record_a_socket_and_confirmed_bytes() {
-    let cases = [(false, false, 0, 0), (true, false, 0, 1), (false, true, 0, 1), (false, false, 1, 1)];
-    for (has_record, has_socket, confirmed_offset, expected_count) in cases {
+fn resumed_open_needs_no_far_report_only_in_a_generator_without_a_record_and_confirmed_bytes() {
+    let cases = [(false, true, 0, 0), (true, true, 0, 1), (false, false, 0, 1), (false, true, 1, 1)];
+    for (has_record, is_in_process, confirmed_offset, expected_count) in cases {
         let violations = find_violations(|scenario| {
             scenario.records.retain(|_| has_record);
             scenario.records.iter_mut().for_each(|record| record.received.ending = Ending::Open);
             scenario.logs.truncate(1);
             scenario.logs[0].events.truncate(2);
+            scenario.logs[0].is_in_process = is_in_process;
             for event in &mut scenario.logs[0].events {
                 event.confirmed_offset = confirmed_offset;
-                event.local_address = event.local_address.filter(|_| has_socket);
+                event.local_address = None;
                 event.record_key = has_record.then_some((1, Side::Generator));
             }
         });

@@ -124,7 +124,7 @@ mod tests {
         let report_timeout = Duration::from_secs(5);
         let attribution =
             Attribution { injections: &injections, start_seconds: 0.0, fault_seconds: 15.0, report_timeout };
-        let log = NodeLog { name: "client".into(), events: events.into() };
+        let log = NodeLog { name: "client".into(), is_in_process: false, events: events.into() };
         let (faults, unexplained) = attribution.attribute_events(&[log], &[10.0, 17.0]);
         assert_eq!((faults[0].late_count, faults[0].delays.len(), faults[1].delays.len()), (1, 2, 0));
         assert_eq!(unexplained, BTreeMap::from([("client_link_silent (relay-11)".into(), 1)]));

@@ -98,6 +98,8 @@ impl PackedHistory {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct PackedLog {
     name: String,
+    #[serde(default)]
+    is_in_process: bool,
     /// Each stream's id, and how many consecutive rows are its events.
     streams: Vec<(String, usize)>,
     /// Sorted. A column has indices into it.
@@ -106,7 +108,7 @@ pub(crate) struct PackedLog {
 }
 
 impl PackedLog {
-    pub fn new(NodeLog { name, mut events }: NodeLog) -> Self {
+    pub fn new(NodeLog { name, is_in_process, mut events }: NodeLog) -> Self {
         let format_id =
             |event: &BreakEvent| event.stream_id.as_str().map_or_else(|| event.stream_id.to_string(), Into::into);
         // The sort is stable, so each stream's events stay in order.
@@ -119,7 +121,13 @@ impl PackedLog {
             let detail_index = details.partition_point(|detail| *detail < event.detail) as i64;
             [encode_id(id), event.timestamp.as_millisecond(), event.confirmed_offset as i64, flags, detail_index]
         }));
-        Self { name, streams: groups.map(|group| (format_id(&group[0]), group.len())).collect(), details, columns }
+        Self {
+            name,
+            is_in_process,
+            streams: groups.map(|group| (format_id(&group[0]), group.len())).collect(),
+            details,
+            columns,
+        }
     }
 
     pub fn unpack_log(&self) -> NodeLog {
@@ -137,7 +145,7 @@ impl PackedLog {
                     record_key: (id != -1).then_some((id as u64, SIDES[flags as usize & 1])),
                 }
             });
-        NodeLog { name: self.name.clone(), events: events.collect() }
+        NodeLog { name: self.name.clone(), is_in_process: self.is_in_process, events: events.collect() }
     }
 }
 
@@ -177,7 +185,11 @@ mod tests {
             peer_address: None,
             record_key: record.id.map(|id| (id, record.side)),
         };
-        let log = NodeLog { name: "a".into(), events: records.iter().enumerate().map(create_event).collect() };
+        let log = NodeLog {
+            name: "a".into(),
+            is_in_process: true,
+            events: records.iter().enumerate().map(create_event).collect(),
+        };
         assert_eq!(PackedLog::new(log.clone()).unpack_log().events, log.events);
     }
 }

@@ -104,7 +104,7 @@ pub fn collect_results(options: &CollectOptions) -> Result<()> {
                 for event in &mut events {
                     event.record_key = index.find_record(event).and_then(|record| Some((record.id?, record.side)));
                 }
-                logs.push(NodeLog { name: node.name, events });
+                logs.push(NodeLog { name: node.name, is_in_process: false, events });
             }
             _ => {}
         }
