@@ -1,4 +1,4 @@
-# During the upgrade from protocol 1 or 2, `status` called serving nodes offline
+# regression-2: during the upgrade from protocol 1 or 2, `status` called serving nodes offline
 
 - **Found by** a model tester, who reran the case of interface-11.
 - **Cause:** the controller refused an older node's poll without recording a contact.

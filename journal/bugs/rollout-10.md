@@ -1,4 +1,4 @@
-# A service was `down`, and nothing said why
+# rollout-10: a service was `down`, and nothing said why
 
 - **Found by** a model tester, with a host outside `allowed_networks`.
 - **Cause:** the probe's error was dropped.

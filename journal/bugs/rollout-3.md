@@ -1,4 +1,4 @@
-# With the .deb, the documented upgrade upgraded nothing
+# rollout-3: with the .deb, the documented upgrade upgraded nothing
 
 - **Found by** a model tester, who followed the manual under systemd.
 - **Showed:** `install weir /usr/local/bin/` and the restart succeeded, and the service still ran the old `/usr/bin/weir`.

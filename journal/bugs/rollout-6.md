@@ -1,4 +1,4 @@
-# A device had a key in the access record and a name everywhere else
+# rollout-6: a device had a key in the access record and a name everywhere else
 
 - **Found by** a model tester. The same as console-8.
 - **Cause:** only the console joined the two, and only for devices that were still enrolled.

@@ -1,4 +1,4 @@
-# `status` listed a working site as offline
+# rollout-7: `status` listed a working site as offline
 
 - **Found by** a model tester, with a firewall between a connector and the controller.
 - **Cause:** a missing report was taken as proof that the connector was down.

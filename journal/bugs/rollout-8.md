@@ -1,4 +1,4 @@
-# `doctor` blamed a working service for one host
+# rollout-8: `doctor` blamed a working service for one host
 
 - **Found by** a model tester, with a mistyped host below a wildcard.
 - **Cause:** a connector has one reason for a failed lookup and a failed connect, and the client read it as the state of the whole service.
