@@ -17,6 +17,10 @@ Only the chosen options were built. The others were rejected from the kernel's b
 The link is found by asking the kernel for the route through each interface. The longest prefix wins, then a table other than the main
 one, then the metric. That is the order of wg-quick's rules, but no evaluation of arbitrary rules. A host without the device pays one `stat` for each connection.
 
+At first a socket was bound only when it connected, and a model tester showed that a device which started later reset the connector's open streams. Binding every
+socket would pin it to its link. So a thread of the connector follows the routes and binds the open sockets whose peers have become captured, and the device drops
+instead of resets such a connection's segments for 3 s after a change of its subnets.
+
 | For a connector's lookups | Result |
 |---|---|
 | Identify the query's socket at the helper | systemd-resolved hides it |
@@ -26,8 +30,7 @@ one, then the metric. That is the order of wg-quick's rules, but no evaluation o
 ## What remains
 
 - With `rp_filter = 1`, the kernel drops the replies, since the route back to their source is the device's. There is no fallback to a withdrawn route, because that is the leak.
-- A socket is bound only if its address is captured when it connects, so a device that starts later resets the connector's open streams to its subnets. A model tester found that. Binding every socket would pin it to its link, and binding it late needs a device that drops instead of resets meanwhile. Neither was built.
 - `nss-resolve` does not read `_res`.
 - The dialer still withdraws the routes of the relays and the proxy, so that it works under `rp_filter = 1`.
 
-`known_issues::connector_reaches_its_targets_beside_a_device_with_a_strict_rp_filter` and `known_issues::stream_of_a_connector_survives_the_start_of_a_device` are expected to fail.
+`known_issues::connector_reaches_its_targets_beside_a_device_with_a_strict_rp_filter` is expected to fail.

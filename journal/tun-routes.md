@@ -24,3 +24,4 @@ rule does move, to the last priority before all others ([laptop2-5](bugs/laptop2
 - A connection whose subnet was withdrawn follows a new, earlier rule until the helper has moved its own, and follows a rule at priority 0 that is older than the helper's.
 - The helper learns of a flow up to 0.1 s after its start.
 - While the device is down or absent, only the pool is refused. An `unreachable` route for a subnet would outlive a killed helper, and block the next network that uses it.
+- A network namespace's first rule, of any program, makes the kernel miss its local routes for a moment. A loop of `connect` to loopback beside `ip rule add` got `EINVAL` or a wrong source in 12 of 120 new namespaces, and in none of 120 that had had a rule.

@@ -1,10 +1,15 @@
 //! Lets one socket or lookup avoid a TUN device of this network namespace, without changing what other programs reach.
 
 use std::{
+    fs,
     io::{self, Read},
+    mem::MaybeUninit,
     net::{IpAddr, Ipv4Addr, SocketAddrV4},
     num::NonZeroU32,
+    os::fd::{AsRawFd, BorrowedFd},
     path::Path,
+    thread,
+    time::Duration,
 };
 
 use socket2::{SockRef, Socket, Type};
@@ -18,6 +23,7 @@ pub const UNCAPTURED_STUB: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::new(127, 1
 const RESOLVED_STUB: Ipv4Addr = Ipv4Addr::new(127, 0, 0, 53);
 /// Unlike `if_nametoindex`, a test of this path does not make the kernel look for a module.
 const DEVICE_PATH: &str = "/proc/sys/net/ipv4/conf/weir0";
+const SECOND_PASS_DELAY: Duration = Duration::from_millis(500);
 const RTM_F_FIB_MATCH: u32 = 0x2000;
 const RTA_IP_PROTO: u16 = 27;
 /// Of `struct rtmsg`.
@@ -46,6 +52,53 @@ pub fn bind_outside_device(socket: SockRef<'_>, address: IpAddr) -> io::Result<(
     }
     let (.., index) = candidates.into_iter().max().ok_or(io::ErrorKind::NetworkUnreachable)?;
     socket.bind_device_by_index_v4(NonZeroU32::new(index))
+}
+
+/// Starts a thread that applies [`bind_outside_device`] to this process's connected sockets after each change of the routes,
+/// since a device may start to capture their peers. It ends with the process.
+pub fn keep_sockets_outside_device() -> io::Result<()> {
+    let mut netlink = Socket::new(libc::AF_NETLINK.into(), Type::DGRAM, Some(libc::NETLINK_ROUTE.into()))?;
+    // SAFETY: zero is valid for every field, and `bind` reads as many bytes as `address` has.
+    let status = unsafe {
+        let mut address: libc::sockaddr_nl = std::mem::zeroed();
+        address.nl_family = libc::AF_NETLINK as _;
+        address.nl_groups = (libc::RTMGRP_IPV4_ROUTE | libc::RTMGRP_IPV6_ROUTE) as _;
+        libc::bind(netlink.as_raw_fd(), (&raw const address).cast(), size_of_val(&address) as _)
+    };
+    if status != 0 {
+        return Err(io::Error::last_os_error());
+    }
+    let follow_routes = move || loop {
+        // An overflow is an error, and a change too.
+        let _ = netlink.read(&mut [0; 1]);
+        // The second pass finds the sockets whose handshake was pending in the first.
+        for delay in [Duration::ZERO, SECOND_PASS_DELAY] {
+            if Path::new(DEVICE_PATH).exists() {
+                thread::sleep(delay);
+                bind_connected_sockets();
+            }
+            while delay.is_zero() && netlink.recv_with_flags(&mut [MaybeUninit::uninit()], libc::MSG_DONTWAIT).is_ok() {
+            }
+        }
+    };
+    thread::Builder::new().name("tun-bypass".into()).spawn(follow_routes).map(drop)
+}
+
+fn bind_connected_sockets() {
+    let entries = fs::read_dir("/proc/self/fd").into_iter().flatten().flatten();
+    for descriptor in entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok()) {
+        // SAFETY: it is only queried and duplicated, and both fail if its owner has closed it.
+        let descriptor = unsafe { BorrowedFd::borrow_raw(descriptor) };
+        let find_peer = |socket: SockRef<'_>| socket.peer_addr().ok()?.as_socket();
+        // Closing the duplicate of a file would release its locks. The duplicate keeps the number from being reused.
+        if find_peer((&descriptor).into()).is_some_and(|peer| !peer.ip().is_loopback())
+            && let Ok(socket) = descriptor.try_clone_to_owned().map(Socket::from)
+            && let Some(peer) = find_peer((&socket).into())
+            && matches!(socket.device_index_v4(), Ok(None))
+        {
+            let _ = bind_outside_device((&socket).into(), peer.ip());
+        }
+    }
 }
 
 /// Returns the device's interface index if the route to `address` leads to it.

@@ -19,7 +19,7 @@ use tokio::{
     net::UnixStream,
     sync::watch,
     task::JoinSet,
-    time::{Instant, sleep, timeout},
+    time::{Instant, sleep, sleep_until, timeout},
 };
 use weir_directory::{Destination, StateDirectory};
 use weir_endpoint::{BackgroundRuntime, FlowEvent};
@@ -58,6 +58,8 @@ const FLOW_REPORT_INTERVAL: Duration = Duration::from_millis(100);
 const USED_ADDRESS_INTERVAL: Duration = Duration::from_secs(1);
 /// Connection tracking forgets a half-closed connection 40 s after a missed probe at the earliest.
 const STALL_CHECK_INTERVAL: Duration = Duration::from_secs(10);
+/// After a change of the subnets, a connector on this host has this time to bind its open connections to their link.
+const FOREIGN_GRACE_PERIOD: Duration = Duration::from_secs(3);
 
 /// Uses the TUN device whenever a helper offers it. Its thread ends when this is dropped.
 pub struct Tun {
@@ -335,6 +337,7 @@ impl DeviceContext {
     ) -> io::Result<()> {
         let (mut flows, mut exclusions) = (self.flows.subscribe(), self.bypass.exclusions.subscribe());
         let (mut previous_addresses, mut sent_capture) = (BTreeSet::new(), None);
+        let mut spared_until = Instant::now();
         let (mut stall_count, mut started_at) = (0, Instant::now());
         loop {
             let previous_start = std::mem::replace(&mut started_at, Instant::now());
@@ -351,12 +354,19 @@ impl DeviceContext {
             previous_addresses.clone_from(&excluded_addresses);
             let capture = capture.map(|capture| Capture { flows: keys, excluded_addresses, stall_count, ..capture });
             if let Some(capture) = capture.filter(|it| Some(it) != sent_capture.as_ref()) {
+                if sent_capture.as_ref().is_none_or(|it: &Capture| it.subnets != capture.subnets) {
+                    spared_until = Instant::now() + FOREIGN_GRACE_PERIOD;
+                    self.splicer.lock().spares_foreign_connections = true;
+                }
                 protocol::send_message(writer, sent_capture.insert(capture)).await?;
             }
+            let is_sparing = Instant::now() < spared_until;
+            self.splicer.lock().spares_foreign_connections = is_sparing;
             tokio::select! {
                 _ = captures.changed() => {}
                 _ = exclusions.changed() => {}
                 () = sleep(STALL_CHECK_INTERVAL) => {}
+                () = sleep_until(spared_until), if is_sparing => {}
                 () = sleep(USED_ADDRESS_INTERVAL), if !used_addresses.is_empty() => {}
                 _ = sleep(FLOW_REPORT_INTERVAL).then(|()| flows.changed()) => {}
             }

@@ -63,11 +63,19 @@ pub struct Splicer<F> {
     handshakes: HashMap<FlowKey, Handshake>,
     /// The mirrors of privileged ports whose first choice was in use. An entry also serves later connections.
     moved_mirrors: HashMap<FlowKey, SocketAddr>,
+    /// While it is set, a connection that was opened outside the device is not reset, so that it can leave the device again.
+    pub spares_foreign_connections: bool,
 }
 
 impl<F: FnMut(&[u8])> Splicer<F> {
     pub fn new(pool: Pool, send_packet: F) -> Self {
-        Self { pool, send_packet, handshakes: HashMap::new(), moved_mirrors: HashMap::new() }
+        Self {
+            pool,
+            send_packet,
+            handshakes: HashMap::new(),
+            moved_mirrors: HashMap::new(),
+            spares_foreign_connections: false,
+        }
     }
 
     pub fn handle_packet<'a>(&mut self, bytes: &'a mut [u8]) -> Option<Event<'a>> {
@@ -84,7 +92,7 @@ impl<F: FnMut(&[u8])> Splicer<F> {
             }
         };
         let Some(peer) = self.pool.mirror_address(source) else {
-            if !header.rst {
+            if !header.rst && (header.syn || !self.spares_foreign_connections) {
                 (self.send_packet)(&build_segment(remote, source, create_reset(header)));
             }
             return Some(Event::Dropped("foreign_source"));

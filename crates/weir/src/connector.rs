@@ -29,6 +29,10 @@ impl ConnectorNode {
     ) -> Result<Self> {
         let reload_signal = ReloadSignal::new()?;
         let process = Process::start_with_listener("connector", &config, metrics_listener).await?;
+        #[cfg(target_os = "linux")]
+        if let Err(error) = weir_transport::tun_bypass::keep_sockets_outside_device() {
+            tracing::debug!(event = "routes_not_followed", %error);
+        }
         let connector = Connector::start(ConnectorOptions {
             state_directory: config.get_state_directory()?,
             dialer: config.create_dialer()?,

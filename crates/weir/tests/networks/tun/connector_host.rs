@@ -9,7 +9,7 @@ use super::{names::is_synthetic, *};
 
 const SERVER_ADDRESSES: [&str; 2] = ["10.20.0.5", "fd20::5"];
 
-fn check_connector_beside_device(has_resolved: bool, rp_filter: &str, checks_earlier_stream: bool) {
+fn check_connector_beside_device(has_resolved: bool, rp_filter: &str) {
     let (deployment, laptop) = start_site();
     let (connector, server) = (&deployment.connector, deployment.lab.add_host("server").unwrap());
     let run_script = |host: &Host, script: &str| read_output(host.command("sh").args(["-ec", script]));
@@ -42,9 +42,12 @@ fn check_connector_beside_device(has_resolved: bool, rp_filter: &str, checks_ear
     let _resolved = has_resolved.then(|| start_resolved(connector));
 
     let listener = listen_on_all_addresses(&server, 81);
-    let mut earlier_stream = laptop.host.run(|| connect_socks(SOCKS_ADDRESS, SERVER_ADDRESSES[0], 81)).unwrap();
-    let (mut earlier_service, _) = listener.accept().unwrap();
-    earlier_service.set_read_timeout(Some(std::time::Duration::from_secs(10))).unwrap();
+    let mut earlier_streams = SERVER_ADDRESSES.map(|address| {
+        let application = laptop.host.run(|| connect_socks(SOCKS_ADDRESS, address, 81)).unwrap();
+        let (service, _) = listener.accept().unwrap();
+        service.set_read_timeout(Some(TIMEOUT)).unwrap();
+        (application, service)
+    });
     let local = deployment.create_client("local", weir_lab::AddressFamilies::Ipv4);
     deployment.enroll_node(&local);
     let config = fs::read_to_string(&local.config).unwrap();
@@ -57,13 +60,13 @@ fn check_connector_beside_device(has_resolved: bool, rp_filter: &str, checks_ear
             && is_synthetic(resolve_name(connector, "server.plant.example"))
     });
 
-    if checks_earlier_stream {
-        let result = earlier_stream.write_all(b"x").and_then(|()| earlier_service.read_exact(&mut [0]));
-        assert!(result.is_ok(), "the device has ended the earlier stream");
-    }
     let listener = listen_on_all_addresses(&server, 80);
     assert!(connect_to_host(&laptop, SERVER_ADDRESSES[0], 80).is_ok(), "the connector gets no reply");
     listener.accept().unwrap();
+    for (application, service) in &mut earlier_streams {
+        application.write_all(b"x").and_then(|()| service.read_exact(&mut [0])).unwrap();
+        service.write_all(b"y").and_then(|()| application.read_exact(&mut [0])).unwrap();
+    }
     for node in [&laptop, connector] {
         for host in ["server.plant.example"].into_iter().chain(SERVER_ADDRESSES) {
             let (mut application, mut service) = open_connection(node, host, &listener);
@@ -89,29 +92,21 @@ fn check_connector_beside_device(has_resolved: bool, rp_filter: &str, checks_ear
 #[test]
 fn connector_reaches_its_targets_beside_a_device_with_resolv_conf() {
     require_lab!();
-    check_connector_beside_device(false, "2", false);
+    check_connector_beside_device(false, "2");
 }
 
 #[test]
 fn connector_reaches_its_targets_beside_a_device_with_systemd_resolved() {
     require_lab!();
-    check_connector_beside_device(true, "0", false);
+    check_connector_beside_device(true, "0");
 }
 
 mod known_issues {
     /// See `journal/tun-bypass.md`.
     #[test]
-    #[should_panic(expected = "the device has ended the earlier stream")]
-    fn stream_of_a_connector_survives_the_start_of_a_device() {
-        assert!(!weir_lab::should_skip_test(), "skipped, as if the device has ended the earlier stream");
-        super::check_connector_beside_device(false, "2", true);
-    }
-
-    /// See `journal/tun-bypass.md`.
-    #[test]
     #[should_panic(expected = "the connector gets no reply")]
     fn connector_reaches_its_targets_beside_a_device_with_a_strict_rp_filter() {
         assert!(!weir_lab::should_skip_test(), "skipped, as if the connector gets no reply");
-        super::check_connector_beside_device(false, "1", false);
+        super::check_connector_beside_device(false, "1");
     }
 }
