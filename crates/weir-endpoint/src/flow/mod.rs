@@ -29,13 +29,14 @@ use weir_directory::Destination;
 use weir_proto::{budget::Budget, connector::FramingSizes};
 
 pub use self::framing::{FlowDecoder, FlowEvent};
-use self::{framing::HEADER_SIZE, queue::SendQueue};
-#[cfg(target_os = "linux")]
-pub(crate) use self::{handover::restore_flow, port_holds::HoldTable};
 pub(crate) use self::{
+    address_review::{AddressStatus, FallbackTrial},
     port_holds::PortHolds,
     service_socket::{FlowOrigin, open_service_socket},
 };
+use self::{framing::HEADER_SIZE, queue::SendQueue};
+#[cfg(target_os = "linux")]
+pub(crate) use self::{handover::restore_flow, port_holds::HoldTable};
 use crate::{Client, SocketAdapter};
 
 /// The engine has no event for a shrinking backlog, so it is asked this often while datagrams wait.

@@ -90,4 +90,25 @@ mod tests {
         assert!(holds.generations.lock().iter().all(|it| it.len() <= GENERATION_SIZE));
         assert!(list_addresses().rev().take(GENERATION_SIZE).all(|it| holds.find_foreign_hold(it, &bob).is_some()));
     }
+
+    mod known_issues {
+        use super::*;
+
+        /// See `journal/bugs/clients-5.md`.
+        #[tokio::test(start_paused = true)]
+        #[should_panic(expected = "the hold has ended early at 250 flows a second")]
+        async fn hold_lasts_its_time_at_any_rate_of_flows() {
+            let [alice, bob] = ["alice", "bob"].map(|it| it.parse::<Name>().unwrap());
+            for flow_rate in [100, 250] {
+                let (holds, addresses) = (PortHolds::default(), create_addresses(5004, u16::MAX));
+                holds.hold_port(addresses, alice.clone());
+                for second in 1..HOLD_TIME.as_secs() as u16 {
+                    (0..flow_rate).for_each(|port| holds.hold_port(create_addresses(port, second), bob.clone()));
+                    tokio::time::advance(Duration::from_secs(1)).await;
+                }
+                let is_held = holds.find_foreign_hold(addresses, &bob).is_some();
+                assert!(is_held, "the hold has ended early at {flow_rate} flows a second");
+            }
+        }
+    }
 }

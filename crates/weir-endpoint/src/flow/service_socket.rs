@@ -16,7 +16,7 @@ use weir_transport::local_socket;
 
 use super::{
     FlowAdapter, FlowEvent, FlowSocket, PortHolds,
-    address_review::{AddressCheck, AddressReview},
+    address_review::{AddressCheck, AddressReview, FallbackTrial},
     framing::decode_frame,
     queue::SendQueue,
 };
@@ -39,6 +39,7 @@ pub struct FlowOrigin {
     pub client: Name,
     pub port_holds: Arc<PortHolds>,
     pub check_address: AddressCheck,
+    pub trials: Vec<Arc<FallbackTrial>>,
 }
 
 /// The socket gets `source_port` if that is free, as behind most NATs. RTSP and SIP name that port in their messages.
@@ -106,7 +107,7 @@ impl Drop for ServiceSocket {
 }
 
 impl ServiceSocket {
-    fn new(socket: UdpSocket, addresses: Addresses, origin: FlowOrigin) -> Self {
+    fn new(socket: UdpSocket, addresses: Addresses, mut origin: FlowOrigin) -> Self {
         let (socket, peer) = (Arc::new(socket), addresses.peer);
         let frames = futures_util::stream::unfold(socket.clone(), move |socket| async move {
             let receive_frame = || {
@@ -124,7 +125,8 @@ impl ServiceSocket {
             let result = socket.async_io(Interest::READABLE | Interest::ERROR, receive_frame).await;
             Some((result.unwrap_or_else(encode_error), socket))
         });
-        Self { socket, frames: frames.boxed(), addresses, origin, review: AddressReview::default() }
+        let review = AddressReview::new(std::mem::take(&mut origin.trials));
+        Self { socket, frames: frames.boxed(), addresses, origin, review }
     }
 
     fn queue_frame(&mut self, frame: Vec<u8>, queue: &mut SendQueue) {
@@ -173,8 +175,9 @@ pub(super) mod tests {
     use super::*;
 
     pub fn create_origin() -> FlowOrigin {
-        let check_address: AddressCheck = Arc::new(|_, _| Box::pin(std::future::ready(false)));
-        FlowOrigin { client: "laptop".parse().unwrap(), port_holds: Arc::default(), check_address }
+        let check_address: AddressCheck =
+            Arc::new(|_, _| Box::pin(std::future::ready(crate::flow::AddressStatus::Current)));
+        FlowOrigin { client: "laptop".parse().unwrap(), port_holds: Arc::default(), check_address, trials: Vec::new() }
     }
 
     #[tokio::test]

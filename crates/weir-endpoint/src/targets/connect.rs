@@ -123,13 +123,10 @@ impl TargetDialer {
         stream_count: usize,
         (origin, failures): (&FlowOrigin, &FlowFailures),
     ) -> Result<ApplicationSocket, ConnectError> {
-        let mut addresses = self.resolve_target(target, policy).await?;
-        failures.sort_addresses(&mut addresses);
-        let open_socket = |&address| {
-            open_service_socket(address, source_port, stream_count, origin)
-                .inspect_err(|_| failures.record_failure(address))
-        };
-        Ok(addresses[1..].iter().fold(open_socket(&addresses[0]), |result, it| result.or_else(|_| open_socket(it)))?)
+        let addresses = self.resolve_target(target, policy).await?;
+        Ok(failures.open_first_address(addresses, |address, trials| {
+            open_service_socket(address, source_port, stream_count, &FlowOrigin { trials, ..origin.clone() })
+        })?)
     }
 
     /// Returns whether a stream to `name` would find an address.

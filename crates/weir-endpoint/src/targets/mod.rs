@@ -42,7 +42,7 @@ use self::{
 };
 use crate::{
     BackgroundRuntime,
-    flow::{FlowOrigin, PortHolds},
+    flow::{AddressStatus, FlowOrigin, PortHolds},
     pump::{ApplicationSocket, Attachment, AttemptAddresses, ConnectFuture, Owner},
 };
 
@@ -294,9 +294,14 @@ impl Targets {
             let check = targets
                 .upgrade()
                 .and_then(|it| it.create_address_check(&service, destination.as_ref(), peer, has_failed));
-            check.unwrap_or_else(|| Box::pin(std::future::ready(false)))
+            check.unwrap_or_else(|| Box::pin(std::future::ready(AddressStatus::Current)))
         });
-        Some(FlowOrigin { client: stream.peer.clone()?, port_holds: self.port_holds.clone(), check_address })
+        Some(FlowOrigin {
+            client: stream.peer.clone()?,
+            port_holds: self.port_holds.clone(),
+            check_address,
+            trials: Vec::new(),
+        })
     }
 
     /// See [`FlowFailures::review_address`]. A flow stays if a new one would find no address.
@@ -306,14 +311,18 @@ impl Targets {
         destination: Option<&Destination>,
         peer: SocketAddr,
         has_failed: bool,
-    ) -> Option<BoxFuture<'static, bool>> {
+    ) -> Option<BoxFuture<'static, AddressStatus>> {
         let table = self.table.read();
         let ServiceTarget { entry, address, dialer, .. } = table.services.get(service)?;
         let address = entry.select_address(service, address.as_ref(), destination)?;
         let (dialer, failures) = (dialer.clone(), self.flow_failures.clone());
         Some(Box::pin(async move {
-            let result = dialer.resolve_target(&address, None).await;
-            result.is_ok_and(|addresses| failures.review_address(peer, has_failed, &addresses))
+            let Ok(addresses) = dialer.resolve_target(&address, None).await else { return AddressStatus::Current };
+            match failures.review_address(peer, has_failed, &addresses) {
+                // An address literal has no other answers.
+                AddressStatus::Unlisted if address.to_string().parse::<SocketAddr>().is_ok() => AddressStatus::Outdated,
+                status => status,
+            }
         }))
     }
 

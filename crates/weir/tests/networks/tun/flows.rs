@@ -387,6 +387,49 @@ fn flow_takes_the_address_of_the_last_stream_to_its_name() {
 }
 
 #[test]
+fn flows_return_from_a_silent_address_once_the_server_has_restarted() {
+    require_lab!();
+    let (deployment, client) = start_site();
+    let site = &deployment.connector.host;
+    add_site_hosts(&deployment, &[("dual.plant.example", "fd20::1"), ("dual.plant.example", "10.20.0.2")]);
+    let silent_server = site.run(|| UdpSocket::bind("[fd20::1]:81").unwrap());
+    silent_server.set_read_timeout(Some(Duration::from_millis(100))).unwrap();
+    let application = Application::associate(&client, "dual.plant.example", 81);
+    wait_until("a datagram reaches the second address", || {
+        application.send_datagram(b"refused");
+        silent_server.recv(&mut [0; 8]).is_ok()
+    });
+    let _log = start_echo(site, "10.20.0.2:81");
+    application.assert_echo(b"same socket");
+    Application::associate(&client, "dual.plant.example", 81).assert_echo(b"new socket");
+}
+
+#[test]
+fn flow_that_only_sends_leaves_an_unlisted_address_only_after_an_error() {
+    require_lab!();
+    let (deployment, client) = start_site();
+    let site = &deployment.connector.host;
+    let (first_server, second_log) =
+        (site.run(|| UdpSocket::bind("10.20.0.2:81").unwrap()), start_echo(site, "10.20.0.1:81"));
+    first_server.set_read_timeout(Some(Duration::from_millis(100))).unwrap();
+    let application = Application::associate(&client, "a.plant.example", 81);
+    wait_until("a datagram reaches the first address", || {
+        application.send_datagram(b"first");
+        first_server.recv(&mut [0; 8]).is_ok()
+    });
+    let replace_address = |text: String| text.replace("10.20.0.2 a.plant.example", "10.20.0.1 a.plant.example");
+    site.run(|| fs::write("/etc/hosts", replace_address(fs::read_to_string("/etc/hosts")?))).unwrap();
+    // The connector resolves the name again after 5 s without a reply.
+    for _ in 0..80 {
+        application.send_datagram(b"upload");
+        thread::sleep(Duration::from_millis(100));
+    }
+    assert!(second_log.try_recv().is_err(), "the flow has changed its host");
+    drop(first_server);
+    application.assert_echo(b"moved");
+}
+
+#[test]
 fn only_a_flow_without_replies_follows_its_service_to_another_host() {
     require_lab!();
     let (deployment, client) = start_site();
@@ -520,6 +563,29 @@ fn forward_accepts_the_users_own_sockets() {
 
 mod known_issues {
     use super::*;
+
+    /// See `journal/bugs/clients-5.md`.
+    #[test]
+    #[should_panic(expected = "another client has the held port")]
+    fn source_port_stays_held_through_a_restart_of_the_connector() {
+        assert!(!weir_lab::should_skip_test(), "skipped, as if another client has the held port");
+        let (mut deployment, client) = start_site();
+        let log = start_echo(&deployment.connector.host, "10.20.0.1:80");
+        let run_flow = |client: &HostedNode| {
+            let mut application = Application::associate(client, "app.corp.example", 80);
+            let socket = client.host.run(|| UdpSocket::bind("0.0.0.0:5004").unwrap());
+            socket.connect(application.socket.peer_addr().unwrap()).unwrap();
+            application.socket = socket;
+            application.assert_echo(b"play");
+            log.try_iter().last().unwrap().0.port()
+        };
+        assert_eq!(run_flow(&client), 5004);
+        deployment.connector.wait_for_events("stream_closed", 1);
+        deployment.connector.kill();
+        deployment.connector.start();
+        deployment.connector.wait_for_metric("weir_connector_attached_relays", 3.0);
+        assert_ne!(run_flow(&deployment.start_client("other")), 5004, "another client has the held port");
+    }
 
     /// See `journal/bugs/udp-owner.md`.
     #[test]
