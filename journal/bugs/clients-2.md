@@ -14,4 +14,4 @@ Found by a model tester.
 
 **Test.** `no_record_of_a_service_and_no_reverse_name_of_a_captured_address_reaches_the_access_network` in `networks::tun::names`.
 
-**A wrong first version** listed each reverse zone, which is rounded to /16 or /8, as a wildcard. A model tester showed that a VPN's reverse domain in it made the state `failed`, and that a stopped client held its other addresses' lookups. The zones now only route, and the subnets decide (`reverse_zone_lists_only_its_subnets_and_conflicts_with_no_link`).
+**A wrong first version** listed each reverse zone, which is rounded to /16 or /8, as a wildcard. A model tester showed that a VPN's reverse domain in it made the state `failed`, and that a stopped client held its other addresses' lookups. The zones now only route, and the subnets decide. The second version took no link's reverse domain for a conflict, so one that overlapped a subnet got its queries, as another model tester showed (`reverse_zone_lists_only_its_subnets_and_conflicts_only_over_them`).

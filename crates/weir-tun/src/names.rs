@@ -59,12 +59,18 @@ impl CapturedNames {
 
     /// Whether `domain` is among those of [`Self::select_domains`] only as a parent, and no listed name needs it.
     pub fn is_optional_parent(&self, domain: &str, domains: &BTreeSet<String>) -> bool {
-        (self.parent_domains.contains(domain) || self.reverse_zones.contains(domain))
-            && !self.is_contested(domain, domains)
+        self.reverse_zones.contains(domain)
+            || self.parent_domains.contains(domain) && !self.is_contested(domain, domains)
     }
 
     /// Whether `other_domain` matches a listed name at least as closely as each of `domains` does.
     pub fn is_contested(&self, other_domain: &str, domains: &BTreeSet<String>) -> bool {
+        let has_subnet = |zone: IpNet| self.subnets.iter().any(|it| it.contains(&zone) || zone.contains(it));
+        if self.reverse_zones.iter().any(|zone| is_within_domain(other_domain, zone))
+            && parse_reverse_zone(other_domain).is_some_and(has_subnet)
+        {
+            return true;
+        }
         let has_closer_domain = |name: &str| {
             let mut candidates = [name].into_iter().chain(list_ancestors(name));
             candidates.any(|it| it.len() > other_domain.len() && domains.contains(it))
@@ -100,6 +106,14 @@ pub fn parse_reverse_name(name: &str) -> Option<IpAddr> {
     }
     let reversed: Ipv4Addr = name.strip_suffix(".in-addr.arpa")?.parse().ok()?;
     Some(Ipv4Addr::from(reversed.to_bits().swap_bytes()).into())
+}
+
+/// Returns the addresses whose reverse names lie in `zone`.
+fn parse_reverse_zone(zone: &str) -> Option<IpNet> {
+    let label_count = zone.split('.').count().checked_sub(2)?;
+    let (max_count, label_bits) = if zone.ends_with(".ip6.arpa") { (32usize, 4) } else { (4, 8) };
+    let address = parse_reverse_name(&("0.".repeat(max_count.checked_sub(label_count)?) + zone))?;
+    IpNet::new(address, (label_count * label_bits) as u8).ok()
 }
 
 /// Whether `name` is `domain` or lies below it. The root is empty.
@@ -186,13 +200,15 @@ mod tests {
     }
 
     #[test]
-    fn reverse_zone_lists_only_its_subnets_and_conflicts_with_no_link() {
+    fn reverse_zone_lists_only_its_subnets_and_conflicts_only_over_them() {
         let names = CapturedNames::default()
             .with_subnets(["192.168.50.0/24".parse().unwrap()].into(), ["168.192.in-addr.arpa".into()].into());
         let domains = names.select_domains();
         assert_eq!(Vec::from_iter(&domains), ["168.192.in-addr.arpa"]);
         assert!(names.is_listed("7.50.168.192.in-addr.arpa") && !names.is_listed("7.1.168.192.in-addr.arpa"));
-        assert!(!names.is_contested("1.168.192.in-addr.arpa", &domains));
+        for (zone, is_contested) in [("1.168.192", false), ("192", false), ("168.192", true), ("50.168.192", true)] {
+            assert_eq!(names.is_contested(&format!("{zone}.in-addr.arpa"), &domains), is_contested, "{zone}");
+        }
     }
 
     #[test]
