@@ -22,6 +22,8 @@ In the overload's records, a connector had at most 1.6 parked streams for each r
 
 **Cost.** While other streams return, a silent client's streams can keep new ones out for 30 s instead of 4.5. At a small `max_streams`, two laptops that keep waking suffice.
 
+**Open.** A client that has closed its link also sorts as 30 s older. In 3 of 3 runs, one whose links were reset for 8 s was evicted before one that had been silent for 20 s. It only needs to lose its protection.
+
 **What cannot be fixed.** A client that is silent for over 30 s, or alone, looks like one that sleeps. It loses its streams to new ones at a limit. [Run again](../beyond-target.md#on-e816555c), the overload evicted no stream.
 
 **Tests.** `failure::parking::new_streams_evict_no_client_of_a_congested_network_but_one_that_stays_away` and `a_few_returns_keep_no_new_stream_out_for_an_absent_client` in the simulator, and

@@ -14,10 +14,10 @@ Then links between relays closed after 3.5 s of silence, 18,000 times in the run
 `scenarios/packet-limit.toml` shows the same in the simulator, whose ports can now limit packets. At its peak, 5,900 of 10,900 records a second are interactive cells, 2.5 times the keystrokes' own,
 and 1,900 are heartbeats. Both pass outside the links' rate control.
 
-**Fix, in part.** A relay whose nearest links have a standing delay of 100 ms marks its cells as overloaded, unless it can send its circuits elsewhere. It does that only if half of its region's
+**Fix, in part.** A relay whose nearest links have a long standing delay marks its cells as overloaded, unless it can send its circuits elsewhere. It does that only if half of its region's
 other relays have room. The mark already stops hedges, copies, bypasses and reviews, and throttles opens.
 
-Two seeds each, three for the first two rows, at the peak of 35 s. Each row is one change to the first, unless it says otherwise.
+Two seeds each, three for the first two rows, at the peak of 35 s. Each row is one change to the first, unless it says otherwise, and marks start at 100 ms.
 
 | Option | Hops built | Interruptions | Goodput of the run, Mbit/s | Longest port queue, s | Failed opens |
 |---|---|---|---|---|---|
@@ -38,7 +38,9 @@ keepalives on all bulk connections of the relay. Those grew to 4,000 packets a s
 
 **The first form took a longer route for a queue.** A tester lengthened all routes between idle relays by 150 ms. All then marked their cells, about half of 200 opens a second were refused, and sessions stayed on a
 relay that degraded afterwards. A queue now also needs a delay that varies by 50 ms, and paced cells of four clients that wait. With that, six seeds built 1,645 to 4,534 hops and had 45 to 2,059
-interruptions. A longer route with both that much jitter and such transfers is still taken for a queue, for up to 20 minutes.
+interruptions. A second tester added 80 ms of jitter and 16 light transfers, and 771 of 1,600 opens were refused again.
+So the delay must now stand at 300 ms and vary by 150. That case then refused none, in one run. In the test's seeds this still builds 1.6 hops per circuit instead of 2.3, but has as many interruptions as no marks: 3,277.
+A longer route that exceeds both values is still taken for a queue, for up to 20 minutes.
 
 **On real hosts** the gain is [not shown](../beyond-target.md#do-the-marks-help-on-real-hosts).
 

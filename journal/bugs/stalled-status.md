@@ -1,6 +1,6 @@
 # stalled-status: an earlier process's status resets streams as `stream_unknown`
 
-Status: fixed
+Status: partly fixed
 
 **Found by** a model tester on real processes: 61 of 80 streams, and 19 of 40 with a4364f9b. One relay was paused, and the connector drained and started again 7 s later. The relay resumed during an outage of the site, and clients reset their streams within a second.
 
@@ -12,6 +12,6 @@ The tester's case now loses 0 of 40 streams, and that of [stalled-close](stalled
 
 **Cost.** A connector whose clock was set back, or that drains as soon as it has started, is found restarted one build later.
 
-**Remaining risk, by reading.** The client has seen no status of the running process, and the one that waited is not a drain's. Only a sequence in the handshake's reply would exclude that.
+**Still open.** A second tester lost 12 of 58 streams this way with `idle_circuit_timeout = "1s"`, and none of 60 with the default. The client has seen no status of the running process, and the one that waited is not a drain's. Only a sequence in the handshake's reply would exclude that.
 
 **Test.** `failure::evidence::a_status_that_has_waited_for_a_paused_relay_resets_no_stream` in the simulator. 9 of its 12 seeds lost their stream before.

@@ -24,10 +24,10 @@ const JITTER_THRESHOLDS_PERCENT: (u32, u32) = (250, 200);
 /// The same for a delay that stands: each of the last samples has half of that jitter. Stalls leave some pongs on time.
 const STANDING_THRESHOLDS_PERCENT: (u32, u32) = (125, 110);
 const STANDING_SAMPLE_COUNT: usize = 6;
-/// A path has six ports of relays in each direction, so this standing delay makes a reply look lost.
-const QUEUE_THRESHOLDS_MS: (u16, u16) = (100, 50);
+/// A longer route rarely adds as much to most of the nearest links, and a mark would then refuse opens.
+const QUEUE_THRESHOLDS_MS: (u16, u16) = (300, 200);
 /// A longer route's delay is constant, and a queue's is not.
-const MIN_QUEUE_VARIATION_MS: u16 = 50;
+const MIN_QUEUE_VARIATION_MS: u16 = 150;
 const LOAD_THRESHOLDS_PERCENT: (u8, u8) = (90, 75);
 /// The score of a backlog rises by 1 in each tick that has one, up to the first value, and otherwise falls by 1.
 const BACKLOG_THRESHOLDS: (u8, u8) = (20, 1);

@@ -69,7 +69,7 @@ fn the_response_to_full_hosts_adds_little_load_and_strands_no_keystrokes() -> Te
     assert!(100 * figures.built_circuit_count <= 195 * figures.circuit_count, "{figures:?}");
     // They gave up to 25 s, and at least 58 s with keystrokes on a paced lane.
     assert!(figures.slowest_keystroke <= seconds(45), "{figures:?}");
-    // The open bug: there should be none. They gave up to 2,552.
+    // The open bug: there should be none. They gave up to 3,315 without the marks.
     assert!(figures.interruption_count <= 3500, "{figures:?}");
     Ok(())
 }
