@@ -18,6 +18,19 @@ Found by a model developer of the [write pacer](../lanes.md).
 
 **Failed attempt.** Sending such writes to the paced lane without batching them gave each a cell there too. The short lane then held a minute of cells, and keystrokes that had fallen into it waited 30 s.
 
+**The first form took loss for an overload.** On a hotel link with 3% loss, a key that repeats every 30 ms beside transfers lost its copies, and its added p99 rose from 62 to 136 ms to 247 to 1,040.
+No test showed it. `scenarios/access-link.toml` did, as `hotel-loss-3`, and switching off one rule at a time found this one.
+
+| Real processes, downloads and uploads | Runs above 170 ms |
+|---|---|
+| be403150 | 0 of 14 |
+| The first form | 13 of 14 |
+| An overload needs a queue of 0.3 s; of 0.7 s | 1 of 6; 4 of 12 |
+| 0.3 s, and a fast transfer in either direction excludes it | 1 of 12 |
+| **0.7 s, and that** | 0 of 16, at 58 to 142 ms |
+
+The seeds in the first table were not counted again. A session without a transfer, whose streams write in turn on a lossy link, can still start the overload through its unanswered messages. That was not run.
+
 **Still open.** 30 such streams, which offer four times the link's rate, interrupt streams in half of the seeds during their first seconds. The first flight of a paced lane takes the interactive connection, and overflows a queue of six packets. 64 opens with data are unchanged.
 
 **Test.** `slow_ports::small_writes_at_128_kbit_s_rarely_interrupt_a_stream`.

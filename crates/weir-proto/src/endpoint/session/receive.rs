@@ -91,6 +91,9 @@ impl Engine {
             let rtt = session.rtt();
             session.throughput.record_delivery(now, added_count, rtt);
         }
+        if lane != Lane::Interactive {
+            session.interactive_allowance.pacer.record_paced_delivery(now, added_count as usize);
+        }
         if lane == Lane::Bulk {
             session.record_bulk_arrival(now);
             session.throughput.bulk_delivered_at = now;

@@ -31,6 +31,8 @@ const TYPING_RATE: f64 = 2000.0;
 /// within `FAST_MEMORY`. Late replies then come from degraded relays, which only the interactive lane bypasses at once.
 const FAST_RATE: f64 = 64_000.0;
 const FAST_MEMORY: Duration = Duration::from_secs(30);
+/// Retransmissions can delay all replies of a period by less, and an overload would then stop the copies that mask them.
+const MIN_OVERLOAD_DELAY: f64 = 0.7;
 const OVERLOAD_HOLD_TIME: Duration = Duration::from_secs(4);
 /// The replies that one retransmission releases arrive within this many seconds of each other.
 const BURST_GAP: f64 = 0.002;
@@ -120,7 +122,7 @@ impl WritePacer {
         is_overload || (self.is_saturated && self.is_overloaded())
     }
 
-    /// The far end has acknowledged `size` bytes of a paced lane.
+    /// A paced lane has delivered `size` bytes, in either direction.
     pub fn record_paced_delivery(&mut self, now: Instant, size: usize) {
         if self.delivery_tokens.refill(now) >= size {
             self.delivery_tokens.spend(size);
@@ -180,7 +182,8 @@ impl WritePacer {
         };
         let fraction = if self.is_overloaded() { OVERLOAD_RTT_FRACTION } else { MAX_RTT_FRACTION };
         let max_interval = MAX_INTERVAL.max(fraction * (self.base_rtt + queue_delay));
-        self.is_saturated = interval > max_interval || (self.is_saturated && interval > MAX_INTERVAL / 2.0);
+        let has_long_queue = interval > max_interval && queue_delay >= MIN_OVERLOAD_DELAY;
+        self.is_saturated = has_long_queue || (self.is_saturated && interval > MAX_INTERVAL / 2.0);
         self.interval = if interval < MIN_INTERVAL { 0.0 } else { interval.min(max_interval) };
     }
 }
@@ -216,6 +219,16 @@ mod tests {
             now = now + Duration::from_millis(700);
             (0..=14).for_each(|index| pacer.record_sample(now, 0, Duration::from_millis(1400 - 50 * index)));
             assert!(!pacer.is_active());
+        }
+    }
+
+    #[test]
+    fn only_a_delay_beyond_a_retransmission_lets_small_writes_overload_the_lane() {
+        for (rtt_ms, expected_overload) in [(200, false), (600, false), (900, true)] {
+            let (mut pacer, mut now) = (WritePacer::default(), Instant::ZERO);
+            record_samples(&mut pacer, &mut now, 1, |_| 80);
+            record_samples(&mut pacer, &mut now, 1, |_| rtt_ms);
+            assert_eq!(pacer.record_demand(now, 3000), expected_overload, "rtt_ms = {rtt_ms}");
         }
     }
 
