@@ -1,6 +1,12 @@
 //! The default lease holds the streams of an endpoint that is absent, and people can see that it does.
 
-use std::time::{Duration, SystemTime};
+use std::{
+    thread,
+    time::{Duration, SystemTime},
+};
+
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use weir_endpoint::ClientOptions;
 
 use crate::{breaks::*, relay_failure::BUSY, scenario::*, support::*};
 
@@ -58,5 +64,40 @@ fn streams_survive_an_outage_of_the_site_and_the_status_shows_their_lease() {
         assert_timely_interruptions("outage of the site", &breaks, failed_at);
         load.assert_success();
         assert_eq!(scenario.assert_valid_history().reset_stream_count, 0);
+    });
+}
+
+/// See `journal/bugs/lease-no-error.md`.
+#[test]
+fn the_library_reports_an_outage_while_the_lease_keeps_its_stream_usable() {
+    run_scenario("--service echo=127.0.0.1:7001", |scenario| {
+        let listener = std::net::TcpListener::bind("127.0.0.1:7001").unwrap();
+        thread::spawn(move || listener.accept().and_then(|(stream, _)| std::io::copy(&mut &stream, &mut &stream)));
+        scenario.get_client(0).kill();
+        let mut options = ClientOptions::new(scenario.clients[0].config.with_file_name("state")).unwrap();
+        options.dialer = create_direct_dialer();
+        let test = async {
+            let client = weir_endpoint::Client::start(options).await.unwrap();
+            let (mut events, mut stream) = (client.subscribe().await, client.connect("echo").await.unwrap());
+            stream.write_all(&[7; 1000]).await.unwrap();
+            stream.read_exact(&mut [0; 1000]).await.unwrap();
+            while client.get_status().await.streams[0].confirmed_offset < 1000 {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+            let connector = scenario.get_node("connector-0");
+            connector.pause();
+            let event = events.recv().await.unwrap();
+            assert_eq!((&*event.event, event.confirmed_offset), (INTERRUPTED, 1000));
+            let mut reports = stream.watch_reports();
+            reports.wait_for(|it| it.as_ref().is_some_and(|it| it.kind.event_name() == INTERRUPTED)).await.unwrap();
+
+            stream.write_all(&[8; 500]).await.unwrap();
+            connector.resume();
+            let mut echo = [0; 500];
+            stream.read_exact(&mut echo).await.unwrap();
+            assert_eq!((echo, &*events.recv().await.unwrap().event), ([8; 500], RESUMED));
+        };
+        let runtime = tokio::runtime::Runtime::new().unwrap();
+        runtime.block_on(async { tokio::time::timeout(TIMEOUT, test).await }).unwrap();
     });
 }

@@ -245,6 +245,37 @@ fn several_dropped_last_cells_of_a_lane_end_the_circuit() -> TestResult {
     Ok(())
 }
 
+/// Relays' layers only encrypt, so two of them can confirm that they share a circuit. See `journal/bugs/cell-tagging.md`.
+#[test]
+fn a_bit_that_a_later_relay_flips_back_alters_no_delivered_byte() -> TestResult {
+    for (lane, is_forward) in Lane::ALL.into_iter().flat_map(|lane| [(lane, true), (lane, false)]) {
+        let Fixture { mut simulation, handle, .. } = Fixture::start(Target { link_index: 1, is_forward, lane }, 300)?;
+        let [entry, middle, last, _] = simulation.get_path(handle).unwrap();
+        let mut routes = [(entry, middle), (middle, last)];
+        if !is_forward {
+            routes = [(last, middle), (middle, entry)];
+        }
+        // The interval between two writes has no cell of that direction in transit between the relays.
+        simulation.run_for(millis(150))?;
+        let flip_counts = Rc::new(RefCell::new([0; 2]));
+        let shared = flip_counts.clone();
+        simulation.interceptor = Some(create_cell_interceptor(move |route, header, mut cell| {
+            let position = routes.iter().position(|&it| it == (route.source, route.destination));
+            if let Some(index) = position.filter(|_| header.lane == lane) {
+                cell[RUN_HEADER_SIZE + CELL_SIZE / 2] ^= 1;
+                shared.borrow_mut()[index] += 1;
+            }
+            cell
+        }));
+        let start_count = simulation.get_stream(handle).count_read_bytes();
+        simulation.run_for(seconds(3))?;
+        assert!(flip_counts.borrow().iter().all(|&count| count >= 9), "{flip_counts:?} on {lane:?}");
+        assert!(simulation.get_stream(handle).count_read_bytes() > start_count, "no data on {lane:?}");
+        assert_eq!(count_interruptions(&simulation), 0, "{lane:?}, is_forward = {is_forward}");
+    }
+    Ok(())
+}
+
 #[test]
 fn only_the_connectors_layer_may_speak_about_streams() {
     let signals = [

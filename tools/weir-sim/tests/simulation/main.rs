@@ -14,6 +14,7 @@ mod full_relay;
 mod growth;
 mod health;
 mod integrity;
+mod known_issues;
 mod lanes;
 mod limits;
 mod memory;

@@ -357,4 +357,26 @@ mod known_issues {
         let shares = measure_router("rate=2 delay=5 queue=60", 20, false, 1).unwrap();
         assert!(shares.interruption_count == 0, "streams were interrupted: {shares:?}");
     }
+
+    /// See `journal/confirmed-competition.md`.
+    #[test]
+    #[should_panic(expected = "the shares are unequal")]
+    fn the_slowest_of_twenty_downloads_behind_one_router_gets_half_of_the_mean() {
+        let measure = |seed| measure_router("rate=5 delay=10 queue=200", 20, false, seed).unwrap().fairness;
+        let fairness = (0..6).map(measure).sum::<f64>() / 6.0;
+        assert!(fairness > 0.15, "fairness = {fairness} is below its bound");
+        assert!(fairness > 0.5, "the shares are unequal: fairness = {fairness}");
+    }
+
+    /// About a third of the seeds fail. See `journal/bugs/links-7.md`.
+    #[test]
+    fn few_clients_of_three_replicas_behind_one_link_get_equal_shares() {
+        assert_failure_count(0..16, 12, "the shares are unequal", |seed| {
+            let (link, is_upload) = ("rate=3 delay=10 queue=200".parse().unwrap(), seed % 2 == 1);
+            let (mut simulation, location) = start_site(create_site(9), 3, link, is_upload, seed);
+            let shares = measure_shares(&mut simulation, is_upload, location)?;
+            assert!(shares.fairness > 0.75, "the shares are unequal: {shares:?}");
+            Ok(())
+        });
+    }
 }
