@@ -10,4 +10,4 @@ Status: open
 
 **Fix.** None was tried.
 
-**Test.** `seeds::known_issues::a_drain_interrupts_no_stream_at_128_kbit_s` prints the result.
+**Test.** None shows it. That seed has since passed, by a change of timing, and `seeds::scenarios_that_once_stuck_or_interrupted_a_stream_keep_every_promise` runs it.

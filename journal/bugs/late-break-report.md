@@ -13,4 +13,4 @@ Simulator seeds 910080463 and 910087951 fail with `no report of the far end's br
 **Other late reports.** Five of 90,000 fresh seeds had this message before the fix, and two still do. In 930084575 a relay carries 64 kbit/s, and in 1000930067201 the client's link 128 kbit/s.
 The connector reports 7.8 s after the client in the first, and 5 s after the client's resumption in the second. Their queues were not traced.
 
-**Test.** `failure::breaks::a_saturated_node_asks_for_the_lost_credit_of_an_interactive_lane_each_second` in the simulator. Both seeds already passed before the fix, by a change of timing.
+**Test.** `failure::breaks::a_saturated_node_asks_for_the_lost_credit_of_an_interactive_lane_each_second` in the simulator. Both seeds already passed before the fix, by a change of timing. `known_issues::the_far_end_reports_a_break_within_5_seconds_behind_a_relay_of_64_kbit_s` has seed 930084575, which fails at afa9a0df.

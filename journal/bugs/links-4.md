@@ -12,4 +12,4 @@ Queued data and the retransmissions of a hung relay's kernel kept it from expiri
 
 **Test.** `link::table::silence_tests` in `weir-proto`: 1,000 seeds of queues, trickles, margins and late wakeups.
 
-**Still open.** A report that another node sends crosses the client's queue, and so does the query that decides on a reset.
+**Still open.** A report that another node sends crosses the client's queue, and so does the query that decides on a reset. With three relays and another program's download in a queue of 1 s, at 500 kbit/s and 800 ms, 8 of 18 resets came after 5 s at afa9a0df, the latest after 7.6 s. The connector's took at most 4.1 s.

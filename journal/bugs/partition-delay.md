@@ -14,7 +14,7 @@ and the session misses its 10 s.
 
 Seed 4672 now passes, by a change of timing. Of 20,000 further partition seeds, five failed. One was [forgotten-isolation](forgotten-isolation.md). 2000930015979, 2000930055447, 2000930077186 and 2000930079871 were not traced to a cause.
 
-**Test.** `failure::evidence::a_client_dials_the_region_of_its_connectors_only_relay_during_a_partition` in the simulator, and `failure::evidence::known_issues` for the rest.
+**Test.** `failure::evidence::a_client_dials_the_region_of_its_connectors_only_relay_during_a_partition` in the simulator, and `known_issues::a_session_resumes_within_10_seconds_while_a_partition_leaves_a_path` for those four seeds, which fail at afa9a0df.
 
 A further cause showed in seed 2000000000639 after a change of timing. The links of a relay check displaced the client's only link on the connector's side, so it missed
 the connector's return. The links that a check starts from now stay as long as its own.

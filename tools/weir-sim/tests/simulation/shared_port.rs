@@ -370,7 +370,7 @@ mod known_issues {
 
     /// About a third of the seeds fail. See `journal/bugs/links-7.md`.
     #[test]
-    fn few_clients_of_three_replicas_behind_one_link_get_equal_shares() {
+    fn clients_of_three_replicas_behind_a_slow_link_usually_get_equal_shares() {
         assert_failure_count(0..16, 12, "the shares are unequal", |seed| {
             let (link, is_upload) = ("rate=3 delay=10 queue=200".parse().unwrap(), seed % 2 == 1);
             let (mut simulation, location) = start_site(create_site(9), 3, link, is_upload, seed);
