@@ -52,7 +52,7 @@ pub struct ConnectorLoss {
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ConnectorStatus {
-    /// Changes when the connector restarts.
+    /// The start time of the process in microseconds, on the clock of `sequence`. A handover keeps it.
     pub process: u64,
     pub unhealthy_services: Vec<Name>,
 }

@@ -194,6 +194,35 @@ fn a_status_that_has_waited_for_a_paused_relay_resets_no_stream() -> TestResult 
     Ok(())
 }
 
+/// The status that waits is the periodic one. The client builds to the next process from the statuses of an earlier
+/// session, so it has none of that process. See `journal/bugs/stalled-status.md`.
+#[test]
+fn a_late_status_resets_no_stream_of_a_client_that_has_built_from_cached_statuses() -> TestResult {
+    for seed in 0..16 {
+        let (mut simulation, client) = start_simulation(create_topology(4 + seed as usize % 3), seed)?;
+        simulation.expectation = Expectation::Safety;
+        simulation.run_for(seconds(36))?;
+        simulation.add_stream(StreamPlan::download(client, 0, 100));
+        simulation.run_for(millis(7500))?;
+        let topology = simulation.topology();
+        let connector = topology.select_hosts(Role::Connector)[0];
+        let relay = topology.select_hosts(Role::Relay)[seed as usize % 4];
+        let faults = [Fault::Pause(relay), Fault::Crash(connector), Fault::Recover(connector)];
+        for (fault, delay_ms) in faults.into_iter().zip([2000, 7000, 1000]) {
+            simulation.inject_fault(fault)?;
+            simulation.run_for(millis(delay_ms))?;
+        }
+        let handle = simulation.add_stream(StreamPlan::keystrokes(client, 0, seconds(1), 30));
+        simulation.run_for(seconds(2))?;
+        simulation.inject_fault(cut(connector))?;
+        simulation.schedule_fault(millis(3000 + 125 * seed), Fault::Recover(relay));
+        simulation.schedule_fault(seconds(12), Fault::Recover(connector));
+        simulation.run_for(seconds(40))?;
+        assert!(simulation.get_stream(handle).is_complete(), "seed {seed}: {:?}", list_outcomes(&simulation, client));
+    }
+    Ok(())
+}
+
 /// Every other relay works, and the connector reaches it.
 #[test]
 fn a_connector_leaves_relays_that_are_cut_off_from_the_others() -> TestResult {
