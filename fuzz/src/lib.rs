@@ -14,6 +14,7 @@ pub mod console;
 pub mod datagram;
 pub mod directory;
 pub mod dns;
+pub mod hold_record;
 pub mod http;
 pub mod json_api;
 pub mod link;
@@ -51,6 +52,7 @@ pub const TARGETS: &[Target] = list_targets!(
     datagram,
     directory,
     dns,
+    hold_record,
     http,
     link,
     ntlm,

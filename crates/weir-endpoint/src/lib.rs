@@ -37,7 +37,7 @@ pub use connector::{Connector, ConnectorOptions};
 #[cfg(target_os = "linux")]
 pub use connector::{DirectoryState, HandoverCounts, HandoverError, StoppedConnector};
 pub use events::{AUDIT_LOG_TARGET, Event};
-pub use flow::{Flow, FlowDecoder, FlowEvent, record_malformed_datagram};
+pub use flow::{Flow, FlowDecoder, FlowEvent, HoldRecord, record_malformed_datagram};
 pub use measurements::Measurement;
 pub use pump::{InputFilter, SocketAdapter, Verdict};
 pub use stream::{Stream, StreamError};

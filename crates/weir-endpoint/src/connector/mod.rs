@@ -91,6 +91,7 @@ impl Connector {
         let name = identity.name().clone();
         let shared = ConnectorShared::new(clock.now(), identity, directory, config);
         let targets = Arc::new(Targets::new(shared.clone()).map_err(StartError::Thread)?);
+        targets.port_holds.open_files(state_directory.path()).map_err(StartError::Thread)?;
         let rate_limits = create_rate_limits(&initial_targets);
         targets.set_settings(initial_targets);
         shared.get_directory().iter().for_each(|directory| targets.set_directory(&name, directory));

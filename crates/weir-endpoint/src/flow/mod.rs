@@ -4,6 +4,7 @@ mod address_review;
 mod framing;
 #[cfg(target_os = "linux")]
 mod handover;
+mod hold_files;
 mod pacer;
 mod port_holds;
 mod queue;
@@ -29,6 +30,8 @@ use weir_directory::Destination;
 use weir_proto::{budget::Budget, connector::FramingSizes};
 
 pub use self::framing::{FlowDecoder, FlowEvent};
+#[doc(hidden)]
+pub use self::hold_files::HoldRecord;
 pub(crate) use self::{
     address_review::{AddressStatus, FallbackTrial},
     port_holds::PortHolds,

@@ -26,8 +26,8 @@ use crate::{events::Addresses, pump::ApplicationSocket};
 const FIRST_USER_PORT: u16 = 1024;
 /// One flow's turn, after which others are served.
 const MAX_RECEIVE_COUNT: usize = 64;
-/// If other clients hold this many ports in a row, a flow takes the one whose hold ends first.
-const MAX_PORT_ATTEMPTS: usize = 8;
+/// If other clients hold this many ports in a row, the flow is refused.
+const MAX_PORT_ATTEMPTS: usize = 128;
 
 thread_local! {
     static RECEIVE_BUFFER: RefCell<Vec<u8>> = RefCell::new(Vec::with_capacity(u16::MAX.into()));
@@ -50,22 +50,24 @@ pub fn open_service_socket(
     stream_count: usize,
     origin: &FlowOrigin,
 ) -> io::Result<ApplicationSocket> {
+    let FlowOrigin { port_holds, client, .. } = origin;
+    // The kernel replaces an unspecified address in `connect`, so only a socket has the address that is held.
     let connect = |port| {
         let socket = connect_socket(peer, port, stream_count)?;
-        let addresses = Addresses { local: socket.local_addr()?, peer: socket.peer_addr()? };
-        io::Result::Ok((origin.port_holds.find_foreign_hold(addresses, &origin.client), socket))
+        io::Result::Ok((Addresses { local: socket.local_addr()?, peer: socket.peer_addr()? }, socket))
     };
-    let (mut held_until, mut socket) = connect(source_port)?;
-    for attempt in 0..MAX_PORT_ATTEMPTS {
-        let Some(ends_at) = held_until else { break };
-        let candidate = connect(None)?;
-        // Two programs with one fixed port are the likeliest to be mixed up, so a held `source_port` is never taken.
-        if attempt == 0 || candidate.0 < Some(ends_at) {
-            (held_until, socket) = candidate;
+    let first = connect(source_port)?;
+    let reused_ports = port_holds.list_reused_ports(first.0, client);
+    let reused =
+        reused_ports.into_iter().filter_map(|port| connect(Some(port)).ok().filter(|it| it.0.local.port() == port));
+    for candidate in reused.chain([first]).map(Ok).chain((0..MAX_PORT_ATTEMPTS).map(|_| connect(None))) {
+        let (addresses, socket) = candidate?;
+        if port_holds.check_port(addresses, client)? {
+            let (adapter, addresses) = create_adapter(socket, origin.clone())?;
+            return Ok(ApplicationSocket::Adapter(Box::new(adapter), Some(addresses)));
         }
     }
-    let (adapter, addresses) = create_adapter(socket, origin.clone())?;
-    Ok(ApplicationSocket::Adapter(Box::new(adapter), Some(addresses)))
+    Err(io::Error::new(io::ErrorKind::OutOfMemory, "other clients' ended flows hold the source ports"))
 }
 
 fn connect_socket(peer: SocketAddr, source_port: Option<u16>, stream_count: usize) -> io::Result<std::net::UdpSocket> {
@@ -125,6 +127,7 @@ impl ServiceSocket {
             let result = socket.async_io(Interest::READABLE | Interest::ERROR, receive_frame).await;
             Some((result.unwrap_or_else(encode_error), socket))
         });
+        origin.port_holds.record_flow(addresses, origin.client.clone());
         let review = AddressReview::new(std::mem::take(&mut origin.trials));
         Self { socket, frames: frames.boxed(), addresses, origin, review }
     }
@@ -191,6 +194,29 @@ pub(super) mod tests {
             let port = open_service_socket(peer, None, 0, &origin).unwrap().get_addresses().unwrap().local.port();
             assert_ne!(port % 16, 0);
         }
+    }
+
+    /// There are more flows than ephemeral ports.
+    #[tokio::test(start_paused = true)]
+    async fn no_port_passes_to_another_client_however_many_flows_one_service_has() {
+        let (origin, service) = (create_origin(), std::net::UdpSocket::bind("127.0.0.1:0").unwrap());
+        let (peer, mut holders) = (service.local_addr().unwrap(), std::collections::HashMap::new());
+        for index in 0..40_000u32 {
+            let client: Name = format!("client-{}", index % (1 + index / 100)).parse().unwrap();
+            let origin = FlowOrigin { client: client.clone(), ..origin.clone() };
+            let port = open_service_socket(peer, None, 0, &origin).unwrap().get_addresses().unwrap().local.port();
+            assert_eq!(*holders.entry(port).or_insert(client.clone()), client, "index = {index}");
+        }
+        assert!(holders.len() < 6000, "{} ports are held", holders.len());
+    }
+
+    #[tokio::test]
+    async fn flow_is_refused_if_other_clients_hold_every_port() {
+        let (origin, peer) = (create_origin(), SocketAddr::from(([127, 0, 0, 1], 9)));
+        for port in 0..=u16::MAX {
+            origin.port_holds.hold_port(Addresses { local: (peer.ip(), port).into(), peer }, "other".parse().unwrap());
+        }
+        assert!(open_service_socket(peer, None, 0, &origin).is_err_and(|it| it.kind() == io::ErrorKind::OutOfMemory));
     }
 
     #[tokio::test]

@@ -124,9 +124,11 @@ impl TargetDialer {
         (origin, failures): (&FlowOrigin, &FlowFailures),
     ) -> Result<ApplicationSocket, ConnectError> {
         let addresses = self.resolve_target(target, policy).await?;
-        Ok(failures.open_first_address(addresses, |address, trials| {
+        let socket = failures.open_first_address(addresses, |address, trials| {
             open_service_socket(address, source_port, stream_count, &FlowOrigin { trials, ..origin.clone() })
-        })?)
+        })?;
+        origin.port_holds.wait_for_write().await;
+        Ok(socket)
     }
 
     /// Returns whether a stream to `name` would find an address.

@@ -337,6 +337,31 @@ fn source_port_of_an_ended_flow_passes_only_to_the_same_client() {
 }
 
 #[test]
+fn source_port_stays_held_through_a_restart_of_the_connector() {
+    require_lab!();
+    let (mut deployment, client) = start_site();
+    let log = start_echo(&deployment.connector.host, "10.20.0.1:80");
+    let start_flow = |client: &HostedNode, port: u16| {
+        let mut application = Application::associate(client, "app.corp.example", 80);
+        let socket = client.host.run(|| UdpSocket::bind(("0.0.0.0", port)).unwrap());
+        socket.connect(application.socket.peer_addr().unwrap()).unwrap();
+        application.socket = socket;
+        application.assert_echo(b"play");
+        (log.try_iter().last().unwrap().0.port(), application)
+    };
+    assert_eq!(start_flow(&client, 5004).0, 5004);
+    deployment.connector.wait_for_events("stream_closed", 1);
+    let open_flow = start_flow(&client, 5006);
+    assert_eq!(open_flow.0, 5006);
+    deployment.connector.kill();
+    deployment.connector.start();
+    deployment.connector.wait_for_metric("weir_connector_attached_relays", 3.0);
+    let other = deployment.start_client("other");
+    let ports = [5004, 5006, 5008].map(|port| start_flow(&other, port).0 == port);
+    assert_eq!(ports, [false, false, true], "another client has a held port");
+}
+
+#[test]
 fn datagrams_beyond_a_rate_limit_are_dropped_instead_of_queued() {
     require_lab!();
     let (deployment, client) = start_site();
@@ -563,29 +588,6 @@ fn forward_accepts_the_users_own_sockets() {
 
 mod known_issues {
     use super::*;
-
-    /// See `journal/bugs/clients-5.md`.
-    #[test]
-    #[should_panic(expected = "another client has the held port")]
-    fn source_port_stays_held_through_a_restart_of_the_connector() {
-        assert!(!weir_lab::should_skip_test(), "skipped, as if another client has the held port");
-        let (mut deployment, client) = start_site();
-        let log = start_echo(&deployment.connector.host, "10.20.0.1:80");
-        let run_flow = |client: &HostedNode| {
-            let mut application = Application::associate(client, "app.corp.example", 80);
-            let socket = client.host.run(|| UdpSocket::bind("0.0.0.0:5004").unwrap());
-            socket.connect(application.socket.peer_addr().unwrap()).unwrap();
-            application.socket = socket;
-            application.assert_echo(b"play");
-            log.try_iter().last().unwrap().0.port()
-        };
-        assert_eq!(run_flow(&client), 5004);
-        deployment.connector.wait_for_events("stream_closed", 1);
-        deployment.connector.kill();
-        deployment.connector.start();
-        deployment.connector.wait_for_metric("weir_connector_attached_relays", 3.0);
-        assert_ne!(run_flow(&deployment.start_client("other")), 5004, "another client has the held port");
-    }
 
     /// See `journal/bugs/udp-owner.md`.
     #[test]
