@@ -12,6 +12,10 @@ pub(crate) type Accounts = OrdMap<Name, Arc<Account>>;
 /// The groups of an account if a restoration may have lost a change to them. No group has this id.
 pub(crate) const UNKNOWN_GROUPS: &[GroupId] = &[GroupId(0)];
 
+/// The groups in the directory of a name that has no recorded device, and may have a lost one. They grant nothing. No
+/// account has a group twice, so they do not show an enrollment.
+pub(crate) const SUSPENDED_GROUPS: &[GroupId] = &[GroupId(0); 2];
+
 /// What a name belongs to. All kinds share one namespace.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ValueEnum)]
 #[serde(rename_all = "lowercase")]

@@ -54,6 +54,8 @@ pub struct Controller {
     pub(crate) snapshot: watch::Sender<Arc<Snapshot>>,
     /// `Some` while the database may be behind the network.
     pub(crate) catch_up: watch::Sender<Option<CatchUp>>,
+    /// The log's version at the end of this replica's latest catch-up. A lost branch may be later than any entry up to it.
+    pub(crate) caught_up_version: AtomicU64,
     /// Only a serving replica catches up, so only its writes show other replicas that the database is current.
     pub(crate) is_serving: bool,
     pub(crate) branches: Mutex<Branches>,
@@ -120,6 +122,7 @@ impl Controller {
             replica: Mutex::new(Replica { key_file: key_file.clone(), is_key_file_saved: true }),
             key_file,
             catch_up: watch::Sender::new(None),
+            caught_up_version: AtomicU64::new(0),
             is_serving: false,
             branches: Mutex::default(),
             log_copy: LogCopy::new(state_directory.clone()),

@@ -13,7 +13,7 @@ use weir_enrollment::{
 };
 
 use crate::{
-    account::{Account, AdminRole, Device, Grant, Invitation, Kind, UNKNOWN_GROUPS},
+    account::{Account, AdminRole, Device, Grant, Invitation, Kind, SUSPENDED_GROUPS, UNKNOWN_GROUPS},
     contacts::{Contacts, load_contacts},
     controller::Controller,
     error::{Error, refuse_input},
@@ -230,9 +230,7 @@ impl Transaction<'_> {
             return Err(refuse_input(*line, message));
         }
         // A branch that is not merged yet may have given the technician to SCIM.
-        if account.get_scim_id().is_some() || self.find_recent_restoration().is_some() {
-            self.record_withdrawal(crate::withdrawals::Withdrawal::Groups(name.clone()));
-        }
+        self.record_withdrawal(crate::withdrawals::Withdrawal::Groups(name.clone()));
         account.set_groups(groups, self.entry.version);
         self.record_audit("set-groups", name.as_str(), join_names(group_names));
         self.set_memberships(name, account, *line)
@@ -302,18 +300,27 @@ impl Transaction<'_> {
         let entry = self.contents.identities.get(name.as_str());
         let oldest_generation = account.devices.iter().map(|device| device.generation).min();
         let groups = account.get_effective_groups();
-        // A restoration may have lost a first enrollment, which no directory shows. That credential's groups are unknown,
-        // and a replacement could add to them, so it loses all. The next enrollment replaces the entry.
-        let no_access = IdentityOverride { minimum_generation: 0, groups: Some(Vec::new()) };
         let loses_group = |previous: &Account| previous.get_effective_groups().iter().any(|it| !groups.contains(it));
-        let is_restored = self.find_recent_restoration().is_some();
-        if oldest_generation.is_some() || entry.is_some_and(|it| it.groups.is_some() && *it != no_access) {
+        if oldest_generation.is_some() || entry.and_then(get_published_groups).is_some() {
             let minimum_generation = entry.map_or(0, |it| it.minimum_generation).max(oldest_generation.unwrap_or(0));
             self.contents
                 .identities
                 .insert(name.clone(), IdentityOverride { minimum_generation, groups: Some(groups) });
-        } else if entry.is_none() && is_restored && self.base.get_account(name).is_some_and(loses_group) {
-            self.contents.identities.insert(name.clone(), no_access);
+        } else if self.base.get_account(name).is_some_and(loses_group) {
+            self.suspend_lost_devices(name);
+        }
+    }
+
+    /// Takes all groups from the credentials of a technician without a recorded device, until its next enrollment.
+    ///
+    /// Only a few relays confirm a first enrollment, and no directory shows it, so a restoration can lose it without a
+    /// trace. That credential's groups are unknown, and a replacement with the account's could add to them.
+    pub fn suspend_lost_devices(&mut self, name: &Name) {
+        let entry = self.contents.identities.get(name.as_str()).cloned().unwrap_or_default();
+        let is_unenrolled = |it: &Account| it.get_active_kind() == Some(Kind::Technician) && it.devices.is_empty();
+        if entry.groups.is_none() && self.get_account(name).is_some_and(is_unenrolled) {
+            let groups = Some(SUSPENDED_GROUPS.to_vec());
+            self.contents.identities.insert(name.clone(), IdentityOverride { groups, ..entry });
         }
     }
 
@@ -346,6 +353,8 @@ impl Transaction<'_> {
             return Err(Refusal::NotFound(message));
         }
         revoked.iter().for_each(|device| self.contents.revoke_device(name, device.generation));
+        // The token may have been used in a lost entry.
+        self.suspend_lost_devices(name);
         self.record_audit("revoke-device", name.as_str(), device_name.as_str());
         self.set_account(name, account);
         Ok(())
@@ -383,6 +392,11 @@ impl Transaction<'_> {
         }
         Ok((kind, resolve_groups(&self.contents, groups)?))
     }
+}
+
+/// Returns the account's groups as `entry` shows them.
+pub(crate) fn get_published_groups(entry: &IdentityOverride) -> Option<&Vec<GroupId>> {
+    entry.groups.as_ref().filter(|groups| **groups != SUSPENDED_GROUPS)
 }
 
 fn resolve_groups(contents: &Contents, names: &[Name]) -> Result<Vec<GroupId>, String> {

@@ -7,6 +7,7 @@ use weir_directory::{Contents, GroupId, Name};
 
 use crate::{
     account::{Account, Accounts, AdminRole, Device, Kind},
+    identities::get_published_groups,
     key_file::KeyFile,
 };
 
@@ -22,7 +23,7 @@ pub(crate) fn reconcile_accounts(
     let is_possible = |name: &Name, generation| accounts.get(name).is_none_or(|it| may_have_enrolled(it, generation));
     let mut enrollments = list_enrollments(contents, key_file, is_possible);
     let nodes = contents.relays.iter().map(|(name, _)| name).chain(contents.connectors.iter().map(|(name, _)| name));
-    let regrouped = contents.identities.iter().filter(|(_, entry)| entry.groups.is_some()).map(|(name, _)| name);
+    let regrouped = contents.identities.iter().filter(|(_, it)| get_published_groups(it).is_some()).map(|(name, _)| name);
     let mut names: Vec<_> = accounts.keys().chain(enrollments.keys()).chain(nodes).chain(regrouped).cloned().collect();
     names.sort_unstable();
     names.dedup();
@@ -59,7 +60,7 @@ fn list_enrollments(
         add_enrollment(&name, Kind::Technician, generation, None, groups);
     }
     for (name, entry) in contents.identities.iter().filter(|(_, entry)| entry.minimum_generation > 0) {
-        if let Some(groups) = entry.groups.clone().filter(|_| is_possible(name, entry.minimum_generation)) {
+        if let Some(groups) = get_published_groups(entry).cloned().filter(|_| is_possible(name, entry.minimum_generation)) {
             add_enrollment(name, Kind::Technician, entry.minimum_generation, None, groups);
         }
     }
@@ -108,7 +109,9 @@ fn reconcile_account(
         account = Account { kind, role, groups, is_revoked: false, devices: vec![device], ..account };
     }
     let has_token = account.invitations.iter().any(|invitation| invitation.expires_at > 1);
-    if let Some(groups) = entry.and_then(|entry| entry.groups.clone())
+    // A suspension says nothing about the account's groups, but leaves a recorded device none.
+    let is_suspended = entry.is_some_and(|it| it.groups.is_some()) && !account.devices.is_empty();
+    if let Some(groups) = entry.and_then(get_published_groups).cloned().or(is_suspended.then(Vec::new))
         && (!account.devices.is_empty() || !has_token)
         && groups != account.get_effective_groups()
     {

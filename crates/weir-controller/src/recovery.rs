@@ -2,7 +2,7 @@
 
 use std::{
     collections::{BTreeSet, HashSet},
-    sync::Arc,
+    sync::{Arc, atomic::Ordering},
     time::Duration,
 };
 
@@ -176,6 +176,7 @@ impl Controller {
         if !has_log {
             self.retire_earlier_tables().await?;
         }
+        self.caught_up_version.store(snapshot.version(), Ordering::Relaxed);
         tracing::info!(event = "caught_up", source, version = snapshot.directory.version());
         self.catch_up.send_if_modified(|it| it.take_if(|state| is_same(state)).is_some());
         Ok(())

@@ -2,7 +2,7 @@
 
 use std::{
     collections::BTreeMap,
-    sync::Arc,
+    sync::{Arc, atomic::Ordering},
     time::{SystemTime, UNIX_EPOCH},
 };
 
@@ -31,6 +31,8 @@ pub(crate) struct Transaction<'a> {
     pub now: UnixSeconds,
     /// For the directory and the credentials, which nodes check. What this replica checks itself is dated by `now`.
     pub write_time: WriteTime,
+    /// See [`Controller::caught_up_version`].
+    pub caught_up_version: u64,
     /// Of the next audit entries.
     pub actor: String,
     pub authority: Authority,
@@ -136,6 +138,7 @@ impl<'a> Transaction<'a> {
             key_file: &controller.key_file,
             base,
             now,
+            caught_up_version: controller.caught_up_version.load(Ordering::Relaxed),
             actor: actor.into(),
             authority: base.authority.clone(),
             contents: base.contents().clone(),
@@ -194,11 +197,6 @@ impl<'a> Transaction<'a> {
     /// Returns whether a credential that was issued before `time` may still be valid. A `time` of 0 means never.
     pub fn is_recent(&self, time: UnixSeconds) -> bool {
         time > 0 && self.now < time + self.config.credential_lifetime.as_secs()
-    }
-
-    /// Returns when the log last turned out to be behind or incomplete, if that is recent.
-    pub fn find_recent_restoration(&self) -> Option<UnixSeconds> {
-        Some(self.marks.restored_at.max(self.marks.incomplete_at)).filter(|time| self.is_recent(*time))
     }
 
     pub fn has_changes(&self) -> bool {

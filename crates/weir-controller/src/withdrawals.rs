@@ -27,7 +27,7 @@ pub(crate) enum Withdrawal {
     Resource(ResourceKind, u64),
     /// An admin has set or removed a technician's subject.
     Subject(Name),
-    /// An admin or a login has set the groups of a SCIM user.
+    /// An admin or a login has set the groups of a technician whom either branch may have given to SCIM.
     Groups(Name),
     /// SCIM has set [`ResourceKind::get_identifier_attribute`].
     Identifier(ResourceKind, u64),
@@ -92,12 +92,13 @@ impl Transaction<'_> {
         self.entry.withdrawals.push((withdrawal, self.entry.version));
     }
 
-    /// Providers repeat whole resources, so it records only the first request after a restoration, which is later than
-    /// any branch that the restoration has lost.
+    /// Providers repeat whole resources, so it records only the first request after each catch-up or restoration, which
+    /// is later than any lost branch. A restoration that lacks only an absent relay's entries looks like a restart.
     pub fn confirm_identifier(&mut self, kind: ResourceKind, id: u64) {
         let withdrawal = Withdrawal::Identifier(kind, id);
-        let recorded_at = self.base.withdrawals.get(&withdrawal).map(|version| version / 1000);
-        if self.find_recent_restoration().is_some_and(|time| recorded_at <= Some(time)) {
+        // A resource's id is the version of its creation.
+        let version = self.base.withdrawals.get(&withdrawal).copied().unwrap_or(id);
+        if version <= self.caught_up_version || version / 1000 <= self.marks.restored_at {
             self.record_withdrawal(withdrawal);
         }
     }

@@ -361,6 +361,10 @@ impl Transaction<'_> {
         group_names: &GroupNames<'_>,
     ) -> Result<(), Refusal> {
         let Some((name, mut account)) = self.find_user_account(user_id) else { return Ok(()) };
+        // The membership may be in the same lost entries as an enrollment.
+        if !is_member && removed.is_some() {
+            self.suspend_lost_devices(&name);
+        }
         let scim_groups = &mut account.provider.get_or_insert_default().scim_groups;
         if scim_groups.contains(&group_id) != is_member {
             scim_groups.retain(|id| *id != group_id);

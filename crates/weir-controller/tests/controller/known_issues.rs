@@ -41,23 +41,3 @@ async fn laptop_holds_only_the_services_of_its_groups() {
     let ada = network.add_node("ada --group field").await;
     assert!(ada.directory.contents().services.get("ssh").is_none(), "the laptop holds a service of another group");
 }
-
-/// See `journal/bugs/lost-device-groups.md`.
-#[tokio::test]
-#[should_panic(expected = "the lost device keeps the group")]
-async fn withdrawn_group_ends_for_a_lost_device_after_a_restoration_that_looks_like_a_restart() {
-    let mut network = Network::start().await;
-    let (mut relay, token) = (network.add_node("relay-0").await, network.invite("bo --group ops").await);
-    relay.synchronize_directory().await;
-    network.stop_replica(0).await;
-    execute_sqlite(&network.get_path("replica-0/controller.db"), "PRAGMA wal_checkpoint(TRUNCATE)").await;
-    std::fs::copy(network.get_path("replica-0/controller.db"), network.get_path("backup.db")).unwrap();
-    network.start_replica(0).await;
-    relay.synchronize_directory().await;
-    let bo = network.enroll(&token, "bo").await.unwrap();
-    network.restore_disk(Some("backup.db")).await;
-    relay.synchronize_directory().await;
-    network.run_admin("set-groups bo field").await.unwrap();
-    relay.synchronize_directory().await;
-    assert!(!relay.is_authorized(&bo, "ssh"), "the lost device keeps the group");
-}

@@ -700,3 +700,57 @@ async fn withdrawn_group_ends_for_a_device_whose_enrollment_is_lost() {
         assert_eq!(["tickets", "ssh"].map(|service| relay.is_authorized(&laptop, service)), [true, false], "{command}");
     }
 }
+
+/// The restored database has all that the relay has, so the controller sees only a restart.
+#[tokio::test]
+async fn withdrawn_group_ends_for_a_lost_device_after_a_restoration_that_looks_like_a_restart() {
+    let commands =
+        ["set-groups bo field", "sync @staff.csv --yes", "invite bo --group field", "revoke bo --device default"];
+    for (command, is_reinstated) in commands.into_iter().flat_map(|command| [(command, false), (command, true)]) {
+        let mut network = Network::start().await;
+        fs::write(network.get_path("staff.csv"), "name,groups\nbo,field\n").unwrap();
+        let mut relay = network.add_node("relay-0").await;
+        if is_reinstated {
+            network.run_admin("revoke bo --force").await.unwrap();
+        }
+        let token = network.invite(if is_reinstated { "bo --group ops --re-enroll" } else { "bo --group ops" }).await;
+        relay.synchronize_directory().await;
+        network.copy_database("backup.db").await;
+        relay.synchronize_directory().await;
+        let bo = network.enroll(&token, "bo").await.unwrap();
+        network.restore_disk(Some("backup.db")).await;
+        relay.synchronize_directory().await;
+        assert!(relay.admit_node(&bo).is_ok() && relay.is_authorized(&bo, "ssh"), "{command}");
+        network.run_admin(&command.replace("invite", "invite --reissue")).await.unwrap();
+        relay.synchronize_directory().await;
+        assert!(!relay.is_authorized(&bo, "ssh"), "{command}, is_reinstated {is_reinstated}");
+        let laptop = network.enroll(&network.invite("bo --reissue").await, "laptop").await.unwrap();
+        relay.synchronize_directory().await;
+        let access = ["tickets", "ssh"].map(|service| relay.is_authorized(&laptop, service));
+        assert_eq!(access, [true, command.starts_with("revoke")], "{command}");
+    }
+}
+
+/// Only the connector has the newest directory, so the accounts are inferred from it.
+#[tokio::test]
+async fn suspension_in_a_recovered_directory_changes_no_account() {
+    let mut network = Network::start().await;
+    let (mut relay, mut connector) = (network.add_node("relay-0").await, network.add_node("york-0").await);
+    network.run_admin("revoke cy --force").await.unwrap();
+    for name in ["bo", "cy"] {
+        network.invite(&format!("{name} --group field,ops --re-enroll")).await;
+        network.run_admin(&format!("set-groups {name} field")).await.unwrap();
+        network.run_admin(&format!("revoke {name} --device default")).await.unwrap();
+    }
+    let technicians = network.query_admin("list technicians").await;
+    relay.synchronize_directory().await;
+    network.copy_database("backup.db").await;
+    relay.synchronize_directory().await;
+    network.run_admin("revoke di --force").await.unwrap();
+    connector.synchronize_directory().await;
+    network.restore_disk(Some("backup.db")).await;
+    relay.synchronize_directory().await;
+    connector.synchronize_directory().await;
+    assert!(network.run_admin("recover").await.unwrap().contains("directory version"));
+    assert_eq!(network.query_admin("list technicians").await, technicians);
+}

@@ -696,3 +696,64 @@ async fn correction_without_an_effect_outlasts_a_mistake_in_another_branch() {
     assert_eq!([scim.get_groups("ada").await, scim.get_groups("bo").await], [json!(["field"]), json!(["field"])]);
     assert_eq!(scim.require_success(&format!("GET {group}"), Value::Null).await["displayName"], "field");
 }
+
+/// Only one of three relays has the mistakes, and the restored database has all that the other two have.
+#[tokio::test]
+async fn correction_outlasts_a_mistake_after_a_restoration_that_looks_like_a_restart() {
+    let provider = Provider::start().await;
+    ["id-ada", "id-cy", "wrong"].into_iter().for_each(|subject| provider.set_claims(subject, json!({})));
+    let mut scim = Scim::start(Some(&provider)).await;
+    let third_relay = "\n[[relay]]\nname = \"relay-2\"\nregion = \"eu\"\naddresses = [\"192.0.2.2:443\"]\n";
+    scim.api.network.apply_topology(&(TOPOLOGY.to_owned() + third_relay)).await.unwrap();
+    let (users, cy) = ([scim.create_user("ada").await], [scim.create_user("cy").await]);
+    let group = scim.create_group("field", &users).await;
+    scim.api.network.invite("bo --group field").await;
+    let mut relays = Vec::new();
+    for index in 0..3 {
+        relays.push(scim.api.network.add_node(&format!("relay-{index}")).await);
+    }
+    let synchronize_relays = async |relays: &mut [Node]| {
+        for relay in relays.iter_mut() {
+            // A catch-up ends only once a majority has polled.
+            let _ = relay.poll_directory(std::time::Duration::ZERO).await;
+        }
+        for relay in relays {
+            relay.synchronize_directory().await;
+        }
+    };
+    synchronize_relays(&mut relays).await;
+    scim.api.network.copy_database("backup.db").await;
+    synchronize_relays(&mut relays).await;
+    let create_operation = |path: &str, value: &str| json!({ "op": "replace", "path": path, "value": value });
+    let edit_members = |operation| json!({ "op": operation, "path": "members", "value": format_members(&cy) });
+    scim.patch_resource(&users[0], create_operation("externalId", "wrong")).await;
+    scim.patch_resource(&group, edit_members("add")).await;
+    let laptop = provider.sign_in(&scim.api.network, "id-cy", "cy").await.unwrap();
+    scim.patch_resource(&group, create_operation("displayName", "ops")).await;
+    scim.create_user("bo").await;
+    scim.api.network.run_admin("set-groups bo --none").await.unwrap();
+    relays[2].synchronize_directory().await;
+
+    scim.api.network.restore_disk(Some("backup.db")).await;
+    synchronize_relays(&mut relays[..2]).await;
+    let mut log_sizes = Vec::new();
+    for _ in 0..2 {
+        assert_eq!(scim.patch_resource(&users[0], create_operation("externalId", "id-ada")).await.0, 200);
+        assert_eq!(scim.patch_resource(&group, create_operation("displayName", "field")).await.0, 204);
+        relays[0].synchronize_directory().await;
+        log_sizes.push(std::fs::metadata(scim.api.network.get_path("relay-0/control-log")).unwrap().len());
+    }
+    assert_eq!(log_sizes[0], log_sizes[1], "a repetition has extended the log");
+    scim.api.network.run_admin("set-groups bo field").await.unwrap();
+    assert!(relays[0].is_authorized(&laptop, "tickets"));
+    scim.patch_resource(&group, edit_members("remove")).await;
+    relays[0].synchronize_directory().await;
+    assert!(!relays[0].is_authorized(&laptop, "tickets"), "the lost device keeps a lost membership");
+
+    relays[2].synchronize_directory().await;
+    provider.sign_in(&scim.api.network, "wrong", "other").await.unwrap_err();
+    provider.sign_in(&scim.api.network, "id-ada", "ada").await.unwrap();
+    assert_eq!([scim.get_groups("ada").await, scim.get_groups("bo").await], [json!(["field"]), json!(["field"])]);
+    assert_eq!(scim.require_success(&format!("GET {group}"), Value::Null).await["displayName"], "field");
+    assert!(["tickets", "ssh"].iter().all(|service| !relays[2].is_authorized(&laptop, service)));
+}

@@ -235,6 +235,14 @@ impl Network {
         self.restore_stopped_disk(backup).await;
     }
 
+    /// Restarts replica 0, and saves a copy of its database as `name`. Unlike `backup`, that adds no entry to the log.
+    pub async fn copy_database(&mut self, name: &str) {
+        self.stop_replica(0).await;
+        execute_sqlite(&self.get_path("replica-0/controller.db"), "PRAGMA wal_checkpoint(TRUNCATE)").await;
+        fs::copy(self.get_path("replica-0/controller.db"), self.get_path(name)).unwrap();
+        self.start_replica(0).await;
+    }
+
     pub async fn restore_stopped_disk(&mut self, backup: Option<&str>) {
         for entry in fs::read_dir(self.get_path("replica-0")).unwrap() {
             let path = entry.unwrap().path();
