@@ -65,7 +65,7 @@ pub use signed::{Signable, Signed};
 pub use status::{
     ConnectorLoss, ConnectorStatus, MAX_STATUS_SIZE, RelayStatus, SignedStatus, Status, StatusBody, StatusTable,
 };
-pub use store::{DirectoryWriter, StateDirectory, StoreError, write_private_file};
+pub use store::{DirectoryWriter, IDENTITY_FILE, StateDirectory, StoreError, write_private_file};
 pub use table::{Key, Table};
 pub use trailing::Trailing;
 pub use update::Update;

@@ -13,7 +13,7 @@ use crate::{Directory, DirectoryError, Identity, KeyChain, Role, Scope, Update, 
 
 const MAGIC: &[u8; 4] = b"weir";
 const FORMAT_VERSION: u8 = 2;
-const IDENTITY_FILE: &str = "identity";
+pub const IDENTITY_FILE: &str = "identity";
 const DIRECTORY_FILE: &str = "directory";
 /// The digest of the head in [`DIRECTORY_FILE`], and the changes since.
 const DELTA_FILE: &str = "directory-delta";

@@ -160,7 +160,7 @@ impl AccessRecorder {
 
     fn record_stop(&self) {
         if let Some(time) = self.stopped_at.get() {
-            clean_stop::record_stop(&self.state_path, *time);
+            clean_stop::record_stop(&self.state_path, &clean_stop::MemoryCopy::new(&self.state_path), *time);
         }
     }
 
@@ -214,7 +214,7 @@ impl AccessRecorder {
 
     fn find_coverage(&self) -> Coverage {
         let now = get_unix_milliseconds();
-        let coverage = clean_stop::take_coverage(&self.state_path, now);
+        let coverage = clean_stop::take_coverage(&self.state_path, &clean_stop::MemoryCopy::new(&self.state_path), now);
         if self.is_successor { Coverage::Since(now) } else { coverage }
     }
 
