@@ -10,8 +10,13 @@ use crate::Name;
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Bottleneck {
+    /// The link to the entry relay. Its samples are the same whichever end is narrow, so the name in JSON has both. Nodes
+    /// exchange the variant's index, and a client of version 0.3.0 gives its local commands the alias.
+    #[serde(rename = "access_link_or_entry_relay", alias = "access_link")]
     AccessLink,
     Relays,
+    /// The same for the link between the last relay and the connector.
+    #[serde(rename = "site_uplink_or_last_relay", alias = "site_uplink")]
     SiteUplink,
     Service,
     /// None of the four segments: the client's application reads or writes no faster.
@@ -42,6 +47,16 @@ impl Bottleneck {
             Self::Unsteady => "unsteady",
             Self::TooLittleTraffic => "too little traffic",
         }
+    }
+
+    /// Returns the label of a segment that is the limit, with each end that may be its cause.
+    pub fn format_limit_label(self) -> String {
+        let other_end = match self {
+            Self::AccessLink => " or entry relay",
+            Self::SiteUplink => " or last relay",
+            _ => "",
+        };
+        format!("{}{other_end} (limit)", self.get_label())
     }
 }
 
@@ -121,7 +136,7 @@ impl PathDiagnosis {
             Bottleneck::SEGMENTS.into_iter().zip(direction.segments).map(move |(segment, it)| {
                 [
                     name.into(),
-                    format!("{}{}", segment.get_label(), if segment == bottleneck { " (limit)" } else { "" }),
+                    if segment == bottleneck { segment.format_limit_label() } else { segment.get_label().into() },
                     format_rate(it.bytes_per_second),
                     it.loss_permille.map_or("-".into(), |loss| format!("{:.1}%", f64::from(loss) / 10.0)),
                     format!("{} ms", it.queue_delay_ms),

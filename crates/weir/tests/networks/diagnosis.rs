@@ -61,7 +61,7 @@ fn parse_link(text: &str) -> LinkConfig {
 #[test]
 fn lossy_access_link_is_named_with_its_loss() {
     require_lab!();
-    let (_deployment, client) = check_verdict("access link", Duration::ZERO, |deployment, client| {
+    let (_deployment, client) = check_verdict("access link or entry relay", Duration::ZERO, |deployment, client| {
         add_access_link(deployment, client, parse_link("rate=1 delay=10 loss=0.05"));
     });
     wait_until("the doctor shows the loss, on that link alone", || {
@@ -88,7 +88,7 @@ fn narrow_links_between_relays_are_named() {
 #[test]
 fn full_site_uplink_is_named() {
     require_lab!();
-    check_verdict("site uplink", Duration::ZERO, |deployment, _| {
+    check_verdict("site uplink or last relay", Duration::ZERO, |deployment, _| {
         add_access_link(deployment, &deployment.connector, parse_link("rate=1"));
     });
 }

@@ -256,17 +256,16 @@ fn find_endpoint_verdict() -> Option<PathDiagnosis> {
 fn verdict_does_not_rule_out_the_one_relay_whose_port_is_narrow() {
     let mut diagnosis = find_endpoint_verdict().expect("a narrow relay port gives an endpoint's verdict");
     assert!(diagnosis.to_string().contains("relay's port, and it is unknown which"), "{diagnosis}");
-    for bottleneck in [Bottleneck::AccessLink, Bottleneck::SiteUplink] {
+    for (bottleneck, earlier_code, code) in [
+        (Bottleneck::AccessLink, "access_link", "access_link_or_entry_relay"),
+        (Bottleneck::SiteUplink, "site_uplink", "site_uplink_or_last_relay"),
+    ] {
         (diagnosis.download.bottleneck, diagnosis.upload.bottleneck) = (bottleneck, Bottleneck::TooLittleTraffic);
         assert!(diagnosis.to_string().contains("relay's port, and it is unknown which"), "{diagnosis}");
-    }
-}
-
-mod known_issues {
-    /// See `journal/bugs/wrong-diagnosis.md`.
-    #[test]
-    #[should_panic(expected = "the code names an endpoint's link")]
-    fn one_narrow_relay_port_has_the_code_of_the_relays() {
-        assert_eq!(super::find_endpoint_verdict(), None, "the code names an endpoint's link");
+        let labels = diagnosis.format_rows().into_iter().map(|[_, label, ..]| label);
+        let marked: Vec<_> = labels.filter(|label| label.ends_with("(limit)")).collect();
+        assert_eq!(marked, [code.replace('_', " ") + " (limit)"]);
+        assert_eq!(serde_json::to_value(diagnosis).unwrap()["download"]["bottleneck"], code);
+        assert_eq!(serde_json::from_value::<Bottleneck>(earlier_code.into()).unwrap(), bottleneck);
     }
 }

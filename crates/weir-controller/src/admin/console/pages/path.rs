@@ -103,7 +103,8 @@ fn render_session(session: &SessionEntry, nodes: &[NodeEntry], diagnosis: Option
             Some(link) => (Bottleneck::Relays, rtts[link].map(format_delay)),
         };
         let is_limit = diagnosis.is_some_and(|diagnosis| is_limit(diagnosis, segment));
-        html! { li .link .warning[is_limit] { span { (delay.unwrap_or_default()) } span { (segment.get_label()) @if is_limit { " (limit)" } } } }
+        let label = if is_limit { segment.format_limit_label() } else { segment.get_label().into() };
+        html! { li .link .warning[is_limit] { span { (delay.unwrap_or_default()) } span { (label) } } }
     };
     html! {
         .title {
