@@ -14,7 +14,10 @@ use std::{
 use weir_directory::{Connector, Contents, Directory, GroupId, Name, Relay, Service, Table};
 
 use crate::{
-    account::{Account, Accounts, Device, Grant, Invitation, Kind, ProviderLink, SUSPENDED_GROUPS, UNKNOWN_GROUPS, list_changed_names},
+    account::{
+        Account, Accounts, Device, Grant, Invitation, Kind, ProviderLink, SUSPENDED_GROUPS, UNKNOWN_GROUPS,
+        list_changed_names,
+    },
     branch::Branch,
     entry::{Import, Marks, Recovery},
     inference::Inferences,
@@ -320,7 +323,8 @@ impl Transaction<'_> {
             self.publish_groups(name, &account);
         }
         self.accounts.insert(name.clone(), Arc::new(account));
-        if other_contents.identities.get(name.as_str()).is_some_and(|it| it.groups.as_deref() == Some(SUSPENDED_GROUPS)) {
+        if other_contents.identities.get(name.as_str()).is_some_and(|it| it.groups.as_deref() == Some(SUSPENDED_GROUPS))
+        {
             self.suspend_lost_devices(name);
         }
     }

@@ -23,7 +23,8 @@ pub(crate) fn reconcile_accounts(
     let is_possible = |name: &Name, generation| accounts.get(name).is_none_or(|it| may_have_enrolled(it, generation));
     let mut enrollments = list_enrollments(contents, key_file, is_possible);
     let nodes = contents.relays.iter().map(|(name, _)| name).chain(contents.connectors.iter().map(|(name, _)| name));
-    let regrouped = contents.identities.iter().filter(|(_, it)| get_published_groups(it).is_some()).map(|(name, _)| name);
+    let regrouped =
+        contents.identities.iter().filter(|(_, it)| get_published_groups(it).is_some()).map(|(name, _)| name);
     let mut names: Vec<_> = accounts.keys().chain(enrollments.keys()).chain(nodes).chain(regrouped).cloned().collect();
     names.sort_unstable();
     names.dedup();
@@ -60,7 +61,9 @@ fn list_enrollments(
         add_enrollment(&name, Kind::Technician, generation, None, groups);
     }
     for (name, entry) in contents.identities.iter().filter(|(_, entry)| entry.minimum_generation > 0) {
-        if let Some(groups) = get_published_groups(entry).cloned().filter(|_| is_possible(name, entry.minimum_generation)) {
+        if let Some(groups) =
+            get_published_groups(entry).cloned().filter(|_| is_possible(name, entry.minimum_generation))
+        {
             add_enrollment(name, Kind::Technician, entry.minimum_generation, None, groups);
         }
     }

@@ -18,6 +18,7 @@ mod offline;
 mod output;
 mod output_file;
 mod queries;
+mod reused_names;
 pub mod staff_list;
 
 pub use arguments::{AdminArgs, AdminCommand};

@@ -16,6 +16,7 @@ use crate::{
 impl Controller {
     /// Returns `None` for a request that needs a transaction.
     pub(super) async fn answer_query(&self, request: &AdminRequest) -> Result<Option<AdminReply>, Error> {
+        self.check_queried_name(request).await?;
         let directory = &self.get_snapshot().directory;
         Ok(Some(match request {
             AdminRequest::GetStatus => AdminReply::Problems(self.find_problems().await?),

@@ -39,7 +39,7 @@ async fn add_token(network: &Network, role: &str) -> String {
     network.run_admin(&format!("add-token {role} --role {role}")).await.unwrap().trim().into()
 }
 
-async fn log_in(network: &Network, role: &str) -> ConsoleClient {
+pub async fn log_in(network: &Network, role: &str) -> ConsoleClient {
     ConsoleClient::log_in(network.config.console_listen.unwrap(), &add_token(network, role).await).await
 }
 

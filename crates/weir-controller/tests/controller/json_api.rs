@@ -35,7 +35,8 @@ impl Api {
         fs::write(&certificate_path, generated.cert.pem()).unwrap();
         fs::write(&key_path, generated.signing_key.serialize_pem()).unwrap();
         let network = Network::start_with(1, |config| {
-            (config.certificate_file, config.key_file, config.oidc) = (Some(certificate_path), Some(key_path), oidc)
+            (config.certificate_file, config.key_file, config.oidc) = (Some(certificate_path), Some(key_path), oidc);
+            config.console_listen = Some(reserve_address());
         })
         .await;
         let mut roots = rustls::RootCertStore::empty();

@@ -757,3 +757,51 @@ async fn correction_outlasts_a_mistake_after_a_restoration_that_looks_like_a_res
     assert_eq!(scim.require_success(&format!("GET {group}"), Value::Null).await["displayName"], "field");
     assert!(["tickets", "ssh"].iter().all(|service| !relays[2].is_authorized(&laptop, service)));
 }
+
+#[tokio::test]
+async fn query_by_a_reused_user_name_answers_for_no_other_person() {
+    let provider = Provider::start().await;
+    ["id-ada", "successor"].into_iter().for_each(|subject| provider.set_claims(subject, json!({})));
+    for is_deleted in [true, false] {
+        let scim = Scim::start(Some(&provider)).await;
+        let (network, user) = (&scim.api.network, scim.create_user("ada").await);
+        let (connector, leaver) =
+            (network.add_node("york-0").await, provider.sign_in(network, "id-ada", "leaver").await.unwrap());
+        let soft_deletion = json!({ "op": "replace", "value": { "active": false, "userName": "former-ada" } });
+        match is_deleted {
+            true => _ = scim.require_success(&format!("DELETE {user}"), Value::Null).await,
+            false => _ = scim.patch_resource(&user, soft_deletion).await,
+        }
+        network.run_admin("access --user ada").await.unwrap();
+        let user = scim.create_resource("Users", json!({ "userName": "ada", "externalId": "successor" })).await;
+        let successor = provider.sign_in(network, "successor", "successor").await.unwrap();
+        // A connector that lacks the revocation admits the leaver later.
+        tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+        let events = vec![(&leaver, create_stream_event(0, 0)), (&successor, create_stream_event(1, 0))];
+        connector.send_access_events(events).await;
+        for command in
+            ["access --user ada", "access --user ada --until 2999-01-01", "show ada", "sessions ada", "devices ada"]
+        {
+            let error = network.run_admin(command).await.unwrap_err();
+            assert!(error.contains("technician ada-2"), "{command}: {error}");
+        }
+        let list_users = async |options: &str| {
+            let rows = network.query_admin(&format!("access {options}")).await;
+            Vec::from_iter(rows.as_array().unwrap().iter().filter_map(|row| row["user"].as_str().map(String::from)))
+        };
+        let error = network.run_admin("access --user ada").await.unwrap_err();
+        let until = error.split("--until ").nth(1).unwrap().split(' ').next().unwrap();
+        assert_eq!(list_users(&format!("--user ada --until {until}")).await, ["ada"]);
+        assert_eq!(list_users("--user ada-2").await, ["ada-2"]);
+        let console = crate::console::log_in(network, "auditor").await;
+        let page = console.fetch_page("people/ada").await;
+        assert!(page.status == 200 && page.body.contains(">ada-2<") && page.body.contains(until), "{}", page.body);
+        assert_eq!(console.fetch_page(&format!("access?user=ada&until={until}")).await.status, 200);
+        assert_eq!(console.fetch_page("access?user=ada").await.status, 400);
+
+        // The record of both stays ambiguous after the second has left.
+        scim.require_success(&format!("DELETE {user}"), Value::Null).await;
+        network.run_admin("access --user ada").await.unwrap_err();
+        network.run_admin("show ada").await.unwrap();
+    }
+}

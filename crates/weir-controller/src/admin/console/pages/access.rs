@@ -86,7 +86,7 @@ impl View<'_> {
     }
 
     pub(super) async fn render_recent_access(&self, filter: AccessFilter) -> Result<Html, Error> {
-        Ok(self.render_access_table(&self.load_accesses(filter).await?.0))
+        Ok(self.render_access_table(&self.controller.list_accesses(filter).await?.0))
     }
 
     /// `rows` are in the order of their starts.

@@ -14,6 +14,7 @@ use crate::{
         console::{Reply, html::*, route::Route},
     },
     error::Error,
+    identities::format_time,
     session_reports::Presence,
 };
 
@@ -22,10 +23,15 @@ const RECENT_ROW_COUNT: u32 = 10;
 impl View<'_> {
     pub(super) async fn render_person(&self, name: Name) -> Result<Page, Error> {
         self.require_technician(&name)?;
-        let details = query!(self, AdminRequest::ShowUser { name: name.clone() }, AdminReply::User(it) => it);
-        let devices =
-            query!(self, AdminRequest::ListDevices { name: Some(name.clone()) }, AdminReply::Devices(it) => it);
         let nodes = query!(self, AdminRequest::ListNodes, AdminReply::Nodes(nodes) => nodes);
+        // The page is that of one account, so it skips the queries' check for a reused name.
+        let details = self.controller.describe_user(&name).await?;
+        let devices = self.controller.load_inventory(Some(&name)).await?.list_devices(Some(&name));
+        let successor = self.snapshot.find_name_successor(&name);
+        let mut access_url = Route::Access.format_url("user", &name);
+        if successor.is_some() {
+            access_url += &format!("&until={}", format_time(self.controller.load_access_end(&name).await?));
+        }
         let request = AdminRequest::GetAudit { name: Some(name.clone()), limit: RECENT_ROW_COUNT };
         let audit = query!(self, request, AdminReply::Audit(entries) => entries);
         let filter = AccessFilter { user: Some(name.clone()), limit: RECENT_ROW_COUNT, ..AccessFilter::default() };
@@ -34,11 +40,16 @@ impl View<'_> {
         let error_rows = details.errors.iter().map(render_error);
         let audit_rows = audit.iter().rev().map(|entry| self.render_audit_row(entry));
         let body = html! {
+            @if let Some(successor) = successor {
+                (render_notice(Tone::Warning, html! {
+                    "This person is revoked, and " (name) " is also a userName of " (render_link(&Route::Person(successor.clone()), successor)) "."
+                }))
+            }
             (self.render_summary(&details, &nodes))
             (render_card("Sessions", None, self.render_paths(&details, &nodes)))
             (render_card("Devices", None, render_table(&device_titles, device_rows, "No device is enrolled or invited.")))
             (render_card("Recent failures", None, render_table(&["Last", "Service", "Reason"], error_rows, "None is on record.")))
-            (render_card("Recent access", Some(("All access", Route::Access.format_url("user", &name))), self.render_recent_access(filter).await?))
+            (render_card("Recent access", Some(("All access", access_url)), self.render_recent_access(filter).await?))
             (render_card("Recent changes", Some(("All changes", Route::Audit.format_url("name", &name))), render_table(&AUDIT_TITLES, audit_rows, "None is on record.")))
         };
         Ok(Page::new(Route::People, name, body))
