@@ -140,7 +140,7 @@ mod tests {
     #[test]
     fn directory_is_never_expired_and_recovers_from_a_clock_that_was_ahead() {
         let authority = crate::key_file::KeyFile::generate(Vec::new()).authority;
-        for seed in 0..200 {
+        for (seed, has_shared_time) in (0..200).flat_map(|seed| [(seed, false), (seed, true)]) {
             let (mut random, mut true_time) = (StdRng::seed_from_u64(seed), 1000 * DAY);
             let directory = authority.sign_directory(Default::default(), 1, true_time, true_time + LIFETIME);
             let (mut head, mut log_time) = (Head::clone(directory.head()), true_time);
@@ -154,7 +154,7 @@ mod tests {
                 let (has_readings, is_paused) = (random.random_bool(0.5), random.random_bool(0.5));
                 let readings = if has_readings { current.into() } else { vec![before_pause; usize::from(is_paused)] };
 
-                let shared_time = [0, true_time - 60][(seed % 2) as usize];
+                let shared_time = if has_shared_time { true_time - 60 } else { 0 };
                 let time = WriteTime::new(own_time, log_time, readings, shared_time);
                 assert!(time.now >= shared_time.min(log_time), "seed {seed}");
                 let expires_at = time.compute_expiry(&head, Duration::from_secs(LIFETIME));

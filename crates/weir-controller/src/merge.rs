@@ -248,8 +248,14 @@ impl Transaction<'_> {
                     && originals[1 - index].is_some_and(|it| it.kind == Kind::Technician && Some(it) != shared)
                 {
                     let account = account.get_or_insert_with(|| Account::new(Kind::Technician));
-                    if account.groups_version < staff_version {
-                        account.groups.retain(|_| !account.is_revoked || account.revocation_version > staff_version);
+                    let is_unlisted = account.is_revoked && account.revocation_version <= staff_version;
+                    // A name that stays revoked keeps its groups for a reinstatement. See `join_accounts`.
+                    let has_revoked = account.revocation_version != shared.map_or(0, |it| it.revocation_version);
+                    let stays_revoked = originals[1 - index].is_some_and(|it| {
+                        it.is_revoked || (has_revoked && it.devices.iter().all(|device| device.keys.is_some()))
+                    });
+                    if account.groups_version < staff_version && !(is_unlisted && stays_revoked) {
+                        account.groups.retain(|_| !is_unlisted);
                         account.groups_version = staff_version;
                     }
                 }

@@ -754,3 +754,16 @@ async fn suspension_in_a_recovered_directory_changes_no_account() {
     assert!(network.run_admin("recover").await.unwrap().contains("directory version"));
     assert_eq!(network.query_admin("list technicians").await, technicians);
 }
+
+#[tokio::test]
+async fn leaver_of_a_merged_staff_list_keeps_its_groups_for_a_reinstatement() {
+    let (mut network, mut relay, _) = start_with_backup().await;
+    crate::staff::sync_rows(&network, "bo,field", "--yes").await.unwrap();
+    restore_and_fork(&mut network, &mut relay, Some("backup.db")).await;
+    let tablet = network.enroll(&network.invite("ada --device tablet").await, "tablet").await.unwrap();
+    relay.synchronize_directory().await;
+    assert!(relay.admit_node(&tablet).is_err() && network.get_state("ada").await == "revoked");
+    let laptop = network.enroll(&network.invite("ada --re-enroll").await, "laptop").await.unwrap();
+    relay.synchronize_directory().await;
+    assert!(relay.is_authorized(&laptop, "tickets"));
+}

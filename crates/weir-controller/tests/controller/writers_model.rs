@@ -7,11 +7,13 @@ mod faults;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    sync::Arc,
     time::Duration,
 };
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use serde_json::{Value, json};
+use tokio::sync::Mutex;
 use weir_controller::OidcConfig;
 
 use crate::{
@@ -24,6 +26,8 @@ const NAMES: [&str; 3] = ["ada", "bo", "cy"];
 const SUBJECTS: [&str; 3] = ["1", "2", "3"];
 const GROUP_SETS: [&[&str]; 3] = [&["field"], &["ops"], &["field", "ops"]];
 const STEP_COUNT: usize = 300;
+/// Of the about 90 SCIM requests of a sequence.
+const MAX_UNCONFIRMED_COUNT: usize = 3;
 
 /// What `list` shows of the technicians, by name.
 type Rows = BTreeMap<String, Value>;
@@ -72,8 +76,9 @@ struct Model {
     claims: BTreeMap<&'static str, &'static [&'static str]>,
     /// A catch-up has been skipped, so a token for one device keeps its groups until its use, even without other devices.
     may_lack_devices: bool,
-    /// These were revoked during a merge, which takes the groups of a name that a later staff list has left out.
-    merged_leavers: BTreeSet<String>,
+    /// That of [`faults`].
+    relay: Option<Arc<Mutex<Node>>>,
+    unconfirmed_count: usize,
     log: Vec<String>,
 }
 
@@ -241,10 +246,17 @@ impl Model {
 
     async fn send_request(&mut self, line: String, body: Value) -> Option<Value> {
         let (mut status, mut reply) = self.scim.send_request(&line, body.clone()).await;
-        // On a busy machine the relay of `faults` can confirm a removal late, and a provider then repeats it.
-        while status == 503 && reply["detail"].as_str().is_some_and(|it| it.contains("fewer than half of the relays")) {
+        // On a busy machine the relay can confirm a removal late. Once it has, one repetition must get the final answer.
+        if let Some(relay) = self.relay.as_ref().filter(|_| status == 503) {
+            self.unconfirmed_count += 1;
+            assert!(reply["detail"].as_str().unwrap().contains("fewer than half of the relays"), "{reply}");
+            assert!(self.unconfirmed_count <= MAX_UNCONFIRMED_COUNT, "{line}: {:#?}", self.log);
+            relay.lock().await.synchronize_directory().await;
             (status, reply) = self.scim.send_request(&line, body.clone()).await;
-            status = if status == 404 && line.starts_with("DELETE") { 204 } else { status };
+            if line.starts_with("DELETE") {
+                assert_eq!(status, 404, "the first request has not deleted the user: {:#?}", self.log);
+                status = 204;
+            }
         }
         self.log.push(format!("{line} {body}: {status}"));
         assert!(status < 300 || status == 409, "{reply}: {:#?}", self.log);
@@ -312,9 +324,6 @@ impl Model {
         self.connector.synchronize_directory().await;
         for (name, row) in self.rows.iter().filter(|(_, row)| row["state"] != "revoked") {
             assert!(!self.revoked_names.contains(name), "{name}: {:#?}", self.log);
-            if self.merged_leavers.remove(name) && row["groups"] == json!([]) {
-                self.groups.remove(name);
-            }
             assert_eq!(row["groups"], self.groups.get(name).cloned().unwrap_or(json!([])), "{name}: {:#?}", self.log);
         }
         let mut device_counts = BTreeMap::new();
@@ -358,10 +367,11 @@ async fn run_sequence(seed: u64, has_faults: bool) {
         revoked_names: BTreeSet::new(),
         claims: BTreeMap::new(),
         may_lack_devices: false,
-        merged_leavers: BTreeSet::new(),
+        relay: None,
+        unconfirmed_count: 0,
         log: vec![format!("seed {seed}")],
     };
-    let mut faults = if has_faults { Some(faults::Faults::start(&model).await) } else { None };
+    let mut faults = if has_faults { Some(faults::Faults::start(&mut model).await) } else { None };
     for index in 0..STEP_COUNT {
         // A renewal reads its device's directory, whose name must differ from that of the next device.
         model.log.extend(has_faults.then(|| format!("step {index}")));

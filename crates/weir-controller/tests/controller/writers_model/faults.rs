@@ -17,10 +17,11 @@ pub struct Faults {
 }
 
 impl Faults {
-    pub async fn start(model: &Model) -> Self {
+    pub async fn start(model: &mut Model) -> Self {
         let (relay, mut tasks) =
             (Arc::new(Mutex::new(model.scim.api.network.add_node("relay-0").await)), JoinSet::new());
         relay.lock().await.synchronize_directory().await;
+        model.relay = Some(relay.clone());
         let polling_relay = relay.clone();
         tasks.spawn(async move {
             loop {
@@ -64,14 +65,6 @@ impl Faults {
             model.may_lack_devices = true;
         }
         relay.synchronize_directory().await;
-        if has_branch {
-            let mut leavers = model.rows.clone();
-            leavers.retain(|_, row| row["state"] == "revoked");
-            for user in &model.users {
-                leavers.remove(&model.find_technician(&user.path).await);
-            }
-            model.merged_leavers.extend(leavers.into_keys());
-        }
     }
 }
 
@@ -89,13 +82,22 @@ impl Model {
 
     async fn abandon_invitation(&mut self) {
         let name = self.choose_item(&NAMES);
-        if self.run_command(format!("revoke {name}")).await.is_some() {
-            // A repetition is refused if the name is also another technician's `userName`.
-            if self.run_command(format!("revoke {name}")).await.is_some() {
-                self.run_after_abandoned(&format!("invite {name} --re-enroll"), &format!("revoke {name}")).await;
+        if self.run_command(format!("revoke {name}")).await.is_none() {
+            return;
+        }
+        let mut names = vec![name.to_owned()];
+        // If another technician has the name as its `userName`, a repetition must name that one too.
+        if let Some(user) = self.users.iter().find(|user| user.user_name == name) {
+            let other = self.find_technician(&user.path).await;
+            if other != name && self.rows[&other]["state"] != "revoked" {
+                assert!(self.run_command(format!("revoke {name}")).await.is_none(), "{:#?}", self.log);
+                names.push(other);
             }
-            self.revoked_names.insert(name.into());
-            self.record_revocation(name);
+        }
+        self.run_after_abandoned(&format!("invite {name} --re-enroll"), &format!("revoke {}", names.join(" "))).await;
+        for name in names {
+            self.record_revocation(&name);
+            self.revoked_names.insert(name);
         }
     }
 
