@@ -18,8 +18,8 @@ Found by a model tester.
 
 **Wrong guess.** The first version applied each withdrawal to all that the other branch held. A user's deletion then also unlinked its successor under the same name, which the writers' model test found. A withdrawal now takes only what the other branch has granted.
 
-**Corrections.** A second model tester found the same for an `externalId` or a group's name that is set back, and for `set-groups` beside a lost takeover by SCIM. A user who was created again after the 404 ended revoked. Those writes are now recorded too, but only for one credential lifetime after a restoration, and a resource's only once, because providers repeat every resource in each cycle and the log only grows. That misses a restoration which no controller can tell from a restart. `scim::correction_without_an_effect_outlasts_a_mistake_in_another_branch` has all four.
+**Corrections.** A second model tester found the same for an `externalId` or a group's name that is set back, and for `set-groups` beside a lost takeover by SCIM. A user who was created again after the 404 ended revoked. Those writes are now recorded too. Providers repeat every resource in each cycle and the log only grows, so a resource's is recorded once after each catch-up of the replica and each restoration. The first version waited for a known restoration, and missed one that looks like a restart. `scim::correction_without_an_effect_outlasts_a_mistake_in_another_branch` has all four, and `scim::correction_outlasts_a_mistake_after_a_restoration_that_looks_like_a_restart` that case.
 
-**Cost.** A record of a kind that 0.3.0 skips, and an entry in memory for each removed membership. A whole list also removes a user whom it names but whom only the other branch has.
+**Cost.** A record of a kind that 0.3.0 skips, and an entry in memory for each removed membership. After each start of a controller, one small entry for each resource that the provider repeats. A whole list also removes a user whom it names but whom only the other branch has.
 
 **Tests.** `scim::withdrawal_without_an_effect_outlasts_an_earlier_grant_in_another_branch`, with eight cases, and `login::unlinking_and_reenrollment_outlast_an_earlier_link_and_token_in_another_branch`.

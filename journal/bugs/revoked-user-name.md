@@ -12,6 +12,8 @@ Found by a model tester.
 
 A model tester found that the first fix missed a leaver whom the provider had deactivated and renamed, whose account SCIM still manages.
 
-**Left.** A name whose technician still has access means that technician, whoever has it as a `userName`. `access --user` and `show` take a reused name as the leaver's, whose record must stay readable.
+**Queries.** `access --user`, `show`, `sessions` and `devices` answered for the leaver, which read as "nothing" for the new employee. They now refuse a revoked technician's name that is another's `userName`. The leaver's record must stay readable, so `access` accepts it with an `--until` up to the leaver's revocation or last stream, which the refusal gives. Listing both people's rows would have put the new employee into a leaver's export.
 
-**Test.** `scim::revocation_of_a_user_name_is_refused_unless_it_ends_the_users_access`.
+A name whose technician still has access means that technician in every command, whoever has it as a `userName`.
+
+**Tests.** `scim::revocation_of_a_user_name_is_refused_unless_it_ends_the_users_access` and `scim::query_by_a_reused_user_name_answers_for_no_other_person`.

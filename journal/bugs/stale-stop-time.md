@@ -1,6 +1,6 @@
 # stale-stop-time: an old `access-stop-time` hides a connector process
 
-Status: fixed, except after the rollback of a block device
+Status: fixed
 
 Found by a model tester.
 
@@ -12,6 +12,14 @@ Found by a model tester.
 
 **Cost.** Moving a state directory to another file system gives one needless gap.
 
-**Left.** A snapshot of the block device restores both values. If no controller has received a batch of the process in between, the disk and the record are then exactly as after a plain stop. Only a gap at every restart would cover it.
+**Block devices.** A snapshot of the block device restores both values, and the disk is then exactly as after a plain stop. So the evidence must lie elsewhere: the file counts only if a copy in `/dev/shm` is equal, which each process replaces. The copy has the boot time by the wall clock, which shifts when a virtual machine's memory is rolled back too. A disk from before the first start counts only if the node has enrolled since the boot, and no process has left a copy since.
 
-**Tests.** `clean_stop::tests::stop_time_does_not_count_in_a_copy_or_after_another_process_has_written`, and `access::gap_before_a_process_ends_at_its_start_and_not_at_an_unconfirmed_stop`. `clean_stop::tests::known_issues` has the remainder.
+| Option | Why not |
+|---|---|
+| A gap at every restart | Each change of a setting by a restart would put a gap into every query |
+| The boot id | A volume can be unmounted and rolled back without a reboot |
+| The mount's id | systemd gives each start of the service new mounts |
+
+**Cost.** The downtime of a reboot or of a replaced container is a gap, and so is every restart without Linux. A container that is rolled back to before its first start, within its enrollment's boot, still looks new.
+
+**Tests.** `clean_stop::tests`, and `access::gap_before_a_process_ends_at_its_start_and_not_at_an_unconfirmed_stop`.

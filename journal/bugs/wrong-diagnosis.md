@@ -1,6 +1,6 @@
 # wrong-diagnosis: a verdict blames one end of a link that has two
 
-Status: the sentence is fixed, and the code is open
+Status: fixed
 
 Found by a model developer, in the simulator.
 
@@ -8,8 +8,12 @@ Found by a model developer, in the simulator.
 
 **Cause.** The backlog names a link. Which of its ends is narrow shows only if the relay's other link suffers too, or four clients share the port.
 
-**Fix.** Those two verdicts name both ends, say that it is unknown which, and give a step that tells them apart. The codes `access_link` and `site_uplink` stay, since older programs decode no other, and the manual defines them as the link.
+**Fix.** Those two verdicts name both ends, say that it is unknown which, and give a step that tells them apart. The table's mark, the console's and the code in JSON name both too: `access_link_or_entry_relay` and `site_uplink_or_last_relay`.
+
+**Wrong guess.** The first fix kept the codes, because older programs decode no other. But nodes exchange the variant's index, and only JSON has its name.
+
+**Cost.** A script that matches the codes needs the new ones, and `status` and `doctor` of 0.3.0 cannot read such a verdict from a newer client on the same laptop.
 
 **Not built.** Each link's capacity estimate could clear a relay whose other link has been faster. It measures the port's other direction, so it would still be a guess for a port that limits only what it sends.
 
-**Test.** `diagnosis::verdict_does_not_rule_out_the_one_relay_whose_port_is_narrow` in the simulator. `diagnosis::known_issues::one_narrow_relay_port_has_the_code_of_the_relays` is expected to fail.
+**Test.** `diagnosis::verdict_does_not_rule_out_the_one_relay_whose_port_is_narrow` in the simulator. It replaces a test that expected the code `relays`, which no sample supports.
