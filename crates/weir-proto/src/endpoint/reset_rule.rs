@@ -29,7 +29,7 @@ pub(crate) const DATING_ERROR: Duration = Duration::from_secs(1);
 /// From the dated failure. Resumption needs a relay's return, so the rest of the 5 s is left for late timers and answers.
 const SHORTAGE_TIMEOUT: Duration = Duration::from_millis(4200);
 /// From the close, which a relay dates exactly.
-const CLOSED_CONNECTOR_TIMEOUT: Duration = Duration::from_millis(4100);
+pub(crate) const CLOSED_CONNECTOR_TIMEOUT: Duration = Duration::from_millis(4100);
 const SILENT_CONNECTOR_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// What this end has gathered for one inferred row.

@@ -88,6 +88,11 @@ impl<T: Copy> Link<T> {
         self.liveness.smoothed_rtt.map(|_| self.liveness.answered_ping_at)
     }
 
+    /// The latest time after which the peer is known to have worked.
+    pub fn get_confirmed_time(&self) -> Instant {
+        self.get_answered_ping_time().unwrap_or(self.created_at())
+    }
+
     /// Returns the heartbeat interval with which this end finds a silence within `detection_time`.
     pub fn find_heartbeat_interval(&self, now: Instant, detection_time: Duration) -> Duration {
         let max_interval = if now < self.liveness.delayed_until { DELAYED_HEARTBEAT } else { MAX_DATING_ERROR };

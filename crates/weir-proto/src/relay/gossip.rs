@@ -118,6 +118,9 @@ impl Relay {
             self.answer_query(now, id);
             return;
         }
+        // A connector's status that is dated after its close would make clients ignore that close.
+        let may_have_waited = role == Role::Connector && self.links.find_unconfirmed_stall(now, link).is_some();
+        let max_wait = if may_have_waited { now - link.get_confirmed_time() } else { Duration::ZERO };
         state.gossip.reported_version = Some(gossip.directory_version);
         state.gossip.peer_version = state.gossip.peer_version.max(Some(gossip.directory_version));
         state.gossip.is_peer_subscribed = gossip.is_subscribed;
@@ -151,7 +154,7 @@ impl Relay {
                 if forgeries.as_mut().is_some_and(|bucket| bucket.refill(now) == 0) {
                     break;
                 }
-                let age = Duration::from_millis(age_ms.into());
+                let age = Duration::from_millis(age_ms.into()) + max_wait;
                 if statuses.insert(directory, signed, age, get_uptime(now)) == Insertion::Forged {
                     let create_bucket =
                         || Box::new(TokenBucket::new(MAX_FORGERIES_PER_SECOND, MAX_FORGERIES_PER_SECOND));

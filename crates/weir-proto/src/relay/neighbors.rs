@@ -2,6 +2,7 @@
 
 use std::{
     collections::BTreeMap,
+    ops::Range,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
@@ -12,6 +13,7 @@ use super::{CircuitSide, Relay, gossip::GossipState};
 use crate::{
     Instant, Node,
     budget::Reservation,
+    endpoint::reset_rule::CLOSED_CONNECTOR_TIMEOUT,
     gossip::MAX_GOSSIP_SIZE,
     link::{
         Dial, Link, LinkHealth, LinkId, LinkOptions, LinkTable, MEMORY_REFUSAL, Peer, SERVER_HEARTBEAT,
@@ -44,6 +46,8 @@ const GUARANTEED_LINKS_PER_IDENTITY: usize = 16;
 const CIRCUITS_PER_CLIENT_LINK: usize = 2;
 /// A peer that finds a link silent closes it. By then this end's ping has been unanswered for at least this long.
 const MIN_SILENT_PING_AGE: Duration = Duration::from_secs(1);
+/// After a longer stall of this relay, a connector that still runs has closed the link for its silence.
+const MAX_CLOSE_UNCERTAINTY: Duration = CONNECTOR_LINK_TIMEOUT.saturating_sub(Duration::from_secs(2));
 /// A link keeps its short heartbeat for this long after it was last watched.
 const WATCH_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -89,6 +93,24 @@ pub(super) struct LinkLoss {
     pub failed_at: Instant,
     /// The peer's side closed a link that had been answering, as it does when its process ends.
     pub is_closed: bool,
+    /// Statuses leave it out until then. `ZERO` if they do not wait.
+    pub withheld_until: Instant,
+}
+
+impl LinkLoss {
+    /// Dates a connector's close that may have waited out `stall` of this process. Returns `None` if it shows nothing.
+    ///
+    /// It lies between the last answered ping and `now`, and each use takes the safe end. The early one is its date, so
+    /// that it outvotes no later loss at another relay. From the late one, the connector gets its time to attach again.
+    fn from_late_close(now: Instant, link: &Link<CircuitSide>, stall: Range<Instant>) -> Option<Self> {
+        let (confirmed_at, ping_age) = (link.get_confirmed_time(), link.get_ping_age(now));
+        let stalled_time = stall.end - stall.start.max(now - ping_age);
+        (now - confirmed_at < MAX_CLOSE_UNCERTAINTY).then(|| Self {
+            failed_at: now.min(confirmed_at + SERVER_HEARTBEAT),
+            is_closed: ping_age.saturating_sub(stalled_time) < MIN_SILENT_PING_AGE,
+            withheld_until: now + CLOSED_CONNECTOR_TIMEOUT,
+        })
+    }
 }
 
 /// How a link to a relay or connector has closed or become silent.
@@ -112,11 +134,16 @@ impl Departure {
         let is_silent = reason == CloseReason::Silent || waited >= MIN_SILENT_PING_AGE;
         let loss = link.is_welcomed().then(|| LinkLoss {
             failed_at: now - link.create_teardown(now, Reason::RelayLinkLost, reason).silence(),
-            is_closed: is_remote && !is_silent && matches!(reason, CloseReason::ConnectionLost | CloseReason::Shutdown),
+            is_closed: !is_silent && is_closed_by_peer(reason, is_remote),
+            withheld_until: Instant::ZERO,
         });
         let overdue_at = was_unanswered.then(|| link.overdue_at());
         Self { name: link.peer().name.clone(), reason, overdue_at, is_silent, loss }
     }
+}
+
+fn is_closed_by_peer(reason: CloseReason, is_remote: bool) -> bool {
+    is_remote && matches!(reason, CloseReason::ConnectionLost | CloseReason::Shutdown)
 }
 
 pub(super) fn select_unreachable_relays<'a>(
@@ -431,10 +458,12 @@ impl Relay {
         if *role != Role::Client {
             self.infrastructure_links.retain(|&other| other != id);
             let mut departure = Departure::new(now, link, reason, is_remote);
-            // A close that has waited out a stall of this process has no date, and may be that of an earlier connector process.
-            let is_undated =
-                self.links.has_stalled_since(now, link.get_answered_ping_time().unwrap_or(link.created_at()));
-            departure.loss.take_if(|loss| loss.is_closed && is_undated && *role == Role::Connector);
+            if *role == Role::Connector
+                && is_closed_by_peer(reason, is_remote)
+                && let Some(stall) = self.links.find_unconfirmed_stall(now, link)
+            {
+                departure.loss = departure.loss.and(LinkLoss::from_late_close(now, link, stall));
+            }
             self.replace_neighbor_link(now, id, departure);
         }
         let circuit_reason = match (role, reason) {

@@ -117,7 +117,10 @@ impl Relay {
         let is_urgent =
             self.publication.last.as_ref().zip(self.publication.get_last_body()).is_none_or(|(last, body)| {
                 let connectors = self.select_neighbor_rtts(Role::Connector).map(|(name, _)| name);
-                self.is_draining != last.1.is_draining || !body.connector_rtts.keys().eq(connectors)
+                let mut losses = self.neighbors.values().filter_map(|neighbor| neighbor.loss);
+                self.is_draining != last.1.is_draining
+                    || !body.connector_rtts.keys().eq(connectors)
+                    || losses.any(|loss| last.0 < loss.withheld_until && loss.withheld_until <= now)
             });
         if !is_urgent && now - self.publication.checked_at < CHECK_INTERVAL {
             return;
@@ -203,8 +206,8 @@ impl Relay {
             body.connector_rtts.insert(name.clone(), to_u32(rtt.as_micros()));
         }
         for (name, neighbor) in &self.neighbors {
-            if let Some(LinkLoss { failed_at, is_closed }) =
-                neighbor.loss.filter(|it| now - it.failed_at < LOSS_RETENTION)
+            if let Some(LinkLoss { failed_at, is_closed, .. }) =
+                neighbor.loss.filter(|it| now >= it.withheld_until && now - it.failed_at < LOSS_RETENTION)
                 && directory.contents().connectors.get(name.as_str()).is_some()
             {
                 let loss = body.lost_connectors.entry(name.clone()).or_default();

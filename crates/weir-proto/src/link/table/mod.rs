@@ -142,6 +142,8 @@ pub struct LinkTable<T> {
     silence_suppressed_until: Instant,
     /// When this process last continued after a stall in which it has missed a heartbeat.
     resumed_at: Instant,
+    /// When the first timer of that stall was due.
+    stalled_at: Instant,
     cpu: CpuMonitor,
     turns: TurnQueue,
     timers_handled_at: Instant,
@@ -180,6 +182,7 @@ impl<T: Copy> LinkTable<T> {
             deferrals: TimerQueue::default(),
             silence_suppressed_until: Instant::ZERO,
             resumed_at: Instant::ZERO,
+            stalled_at: Instant::ZERO,
             cpu: CpuMonitor::default(),
             turns: TurnQueue::default(),
             timers_handled_at: Instant::ZERO,

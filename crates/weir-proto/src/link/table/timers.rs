@@ -1,6 +1,6 @@
 //! The links' deadlines: heartbeats, silence, housekeeping, pacing and turns at the bandwidth limit.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use super::{Action, LinkEvent, LinkTable, queue_transmit};
 use crate::{
@@ -59,7 +59,7 @@ impl<T: Copy> LinkTable<T> {
             self.silence_suppressed_until = now + STALL_THRESHOLD;
         }
         if now - due_at > MAX_HEARTBEAT_DELAY {
-            self.resumed_at = now;
+            (self.stalled_at, self.resumed_at) = (due_at, now);
         }
         while let Some((deadline, id)) = self.timers.pop_expired(now) {
             if self.links.get(id).is_some_and(|link| link.queued_deadline == deadline) {
@@ -72,9 +72,12 @@ impl<T: Copy> LinkTable<T> {
         self.release_deferred_cells(now);
     }
 
-    /// Whether this process has stalled after `time`. Its timers may not have run since that stall.
-    pub(crate) fn has_stalled_since(&self, now: Instant, time: Instant) -> bool {
-        self.resumed_at > time || now - self.timers.next_deadline().max(self.timers_handled_at) > MAX_HEARTBEAT_DELAY
+    /// Returns this process's last stall, unless `link` has answered a ping from after it. Until then, what arrives on
+    /// the link may have waited out that stall in the socket. The timers may not have run since the stall.
+    pub(crate) fn find_unconfirmed_stall(&self, now: Instant, link: &Link<T>) -> Option<Range<Instant>> {
+        let due_at = self.timers.next_deadline().max(self.timers_handled_at);
+        let stall = if now - due_at > MAX_HEARTBEAT_DELAY { due_at..now } else { self.stalled_at..self.resumed_at };
+        (stall.end > link.get_confirmed_time()).then_some(stall)
     }
 
     fn grant_bandwidth(&mut self, now: Instant) {

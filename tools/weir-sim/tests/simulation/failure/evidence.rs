@@ -168,6 +168,66 @@ fn a_connector_that_is_killed_during_a_pause_of_one_of_its_relays_resets_within_
     Ok(())
 }
 
+/// The relays cannot date the close, so the 5 s count from their return. In odd seeds the connector's periodic status
+/// waits too, and the RTT of 80 ms leaves pings unanswered when the pause starts.
+#[test]
+fn a_connector_that_is_killed_during_a_pause_of_all_relays_resets_within_5_seconds_of_their_return() -> TestResult {
+    for (seed, pause_ms) in (0..20).zip([1600, 2000, 3000, 6000, 15_000].into_iter().cycle()) {
+        let mut topology = Topology::default();
+        let relays: Vec<_> = (0..6).map(|_| topology.add_relay(0)).collect();
+        let connector = topology.add_connector(1, 0);
+        topology.add_client(0, AccessLink::BROADBAND);
+        topology.set_region_rtt(0, 1, millis(80));
+        let (mut simulation, client) = start_simulation(topology, seed)?;
+        simulation.expectation = Expectation::Safety;
+        simulation.add_stream(StreamPlan::keystrokes(client, 0, millis(300), 1000));
+        simulation.run_for(millis(if seed % 2 == 0 { 8000 } else { 43_200 } + 25 * seed))?;
+        inject_faults(&mut simulation, &relays, Fault::Pause)?;
+        simulation.schedule_fault(millis(if seed % 2 == 0 { 300 } else { 1300 }), Fault::Crash(connector));
+        simulation.run_for(millis(pause_ms))?;
+        inject_faults(&mut simulation, &relays, Fault::Recover)?;
+        simulation.run_for(seconds(5))?;
+        assert_eq!(list_outcomes(&simulation, client), create_resets(Reason::ConnectorClosed)[..1], "seed {seed}");
+    }
+    Ok(())
+}
+
+/// The site's proxy closes the links just before the relays return, and works again 2 s later.
+#[test]
+fn streams_survive_a_restart_of_the_sites_proxy_at_the_end_of_a_pause_of_all_relays() -> TestResult {
+    for (seed, pause_ms) in (0..8).zip([1600, 3000, 5000, 12_000].into_iter().cycle()) {
+        let (mut simulation, _) = start_workload(create_topology(6), create_access_link(), seed)?;
+        let topology = simulation.topology();
+        let (connector, relays) = (topology.select_hosts(Role::Connector)[0], topology.select_hosts(Role::Relay));
+        inject_faults(&mut simulation, &relays, Fault::Pause)?;
+        simulation.run_for(millis(pause_ms - 100))?;
+        simulation.inject_fault(Fault::StopProxy(connector))?;
+        simulation.schedule_fault(seconds(2), Fault::Recover(connector));
+        simulation.run_for(millis(100))?;
+        inject_faults(&mut simulation, &relays, Fault::Recover)?;
+        simulation.run_for(seconds(15))?;
+        assert_complete_after_recovery(&mut simulation, &format!("seed {seed}"))?;
+    }
+    Ok(())
+}
+
+/// The connector closes its silent links during the longer pauses, and is cut off when the relays read that.
+#[test]
+fn streams_survive_an_outage_of_their_site_at_the_end_of_a_pause_of_all_relays() -> TestResult {
+    for (seed, pause_seconds) in (0..).zip([2, 6, 12, 17, 19, 21, 25, 40]) {
+        let (mut simulation, _) = start_workload(create_topology(6), create_access_link(), seed)?;
+        let topology = simulation.topology();
+        let (connector, relays) = (topology.select_hosts(Role::Connector)[0], topology.select_hosts(Role::Relay));
+        inject_faults(&mut simulation, &relays, Fault::Pause)?;
+        simulation.run_for(seconds(pause_seconds))?;
+        simulation.inject_fault(cut(connector))?;
+        inject_faults(&mut simulation, &relays, Fault::Recover)?;
+        simulation.run_for(seconds(15))?;
+        assert_complete_after_recovery(&mut simulation, &format!("seed {seed}"))?;
+    }
+    Ok(())
+}
+
 /// The relay reads the last status of the connector's earlier process during the outage, and dates it then. See
 /// `journal/bugs/stalled-status.md`.
 #[test]
