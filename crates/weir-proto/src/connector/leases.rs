@@ -4,11 +4,7 @@ use std::collections::BTreeMap;
 
 use weir_directory::Name;
 
-use super::{
-    Connector, ConnectorSession,
-    parking::{ParkedSession, create_parking_key},
-    sweeps::Sweep,
-};
+use super::{Connector, ConnectorSession, parking::ParkedSession, sweeps::Sweep};
 use crate::{
     Instant,
     endpoint::{Session, reset_rule::Observations, timeouts::RECONNECT_TIMEOUT},
@@ -98,23 +94,20 @@ impl ConnectorSession {
     /// Counts the session against the quotas for as long as it is parked. The dispatcher calls this after each use.
     pub(super) fn update_parking(&mut self) {
         let session = self.engine.sessions.get(self.key).filter(|session| session.is_parked());
-        let parked = session.and_then(|session| {
-            Some((
-                create_parking_key(session.outage().map(|it| (it.failed_at, it.cause.reason))?, self.number),
-                session,
-            ))
-        });
+        let parked = session.and_then(|session| Some(((session.outage()?.failed_at, self.number), session)));
+        let has_closed_link =
+            session.and_then(|it| it.outage()).is_some_and(|it| it.cause.reason == Reason::ClientLinkLost);
         let stream_count = session.map_or(0, |session| self.count_live_streams(session));
-        let entry = parked.map(|(key, _)| (key, stream_count));
+        let entry = parked.map(|(key, _)| (key, stream_count, has_closed_link));
         let previous = std::mem::replace(&mut self.parking_entry, entry);
         if previous == entry {
             return;
         }
         let mut parking = self.shared.parking.lock();
-        let is_evicted = previous.is_some_and(|(key, _)| parking.remove(key));
+        let is_evicted = previous.is_some_and(|(key, ..)| parking.remove(key));
         let Some((key, session)) = parked.filter(|_| !is_evicted) else { return };
         // A change of the stream count must not add an old outage to a later one's exemption.
-        if let Some(outage) = session.outage().filter(|_| previous.is_none_or(|(previous_key, _)| previous_key != key))
+        if let Some(outage) = session.outage().filter(|_| previous.is_none_or(|(previous_key, ..)| previous_key != key))
             && matches!(outage.cause.reason, Reason::ConnectorRestarting | Reason::ConnectorLinkLost)
         {
             parking.record_interruption(outage.failed_at, outage.noticed_at);
@@ -126,8 +119,18 @@ impl ConnectorSession {
         let (address, identity) = (self.address.clone(), self.signed_credential.credential.name.clone());
         let reserved_bytes = self.engine.count_reserved_bytes(self.key);
         let peer_addresses = self.resolved_addresses.values().map(|it| it.address).collect();
-        parking
-            .insert(key, ParkedSession { address, identity, services, peer_addresses, stream_count, reserved_bytes });
+        parking.insert(
+            key,
+            ParkedSession {
+                address,
+                identity,
+                services,
+                peer_addresses,
+                stream_count,
+                reserved_bytes,
+                has_closed_link,
+            },
+        );
     }
 
     /// Counts the session's return, if its outage from `failed_at` has ended.

@@ -36,11 +36,6 @@ const RETURN_TIMEOUT: Duration = RESUME_TIMEOUT.saturating_mul(2);
 /// The time of the failure and the session's number, so that the oldest sorts first.
 pub(super) type ParkingKey = (Instant, u64);
 
-/// Congestion closes no client's link, as the end of its process does. Such a session sorts as too old to be spared.
-pub(super) fn create_parking_key((failed_at, reason): (Instant, Reason), number: u64) -> ParkingKey {
-    (if reason == Reason::ClientLinkLost { failed_at - MAX_CONGESTION_OUTAGE } else { failed_at }, number)
-}
-
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct ParkingStatistics {
     pub session_count: usize,
@@ -59,6 +54,8 @@ pub(super) struct ParkedSession {
     pub peer_addresses: Vec<SocketAddr>,
     pub stream_count: usize,
     pub reserved_bytes: usize,
+    /// Congestion closes no client's link, as the end of its process does. So other sessions' returns do not spare it.
+    pub has_closed_link: bool,
 }
 
 impl ParkedSession {
@@ -87,6 +84,8 @@ pub(super) struct Parking {
     sessions: BTreeMap<ParkingKey, ParkedSession>,
     /// Their workers have yet to end them, and what they hold counts as free.
     evicted: BTreeMap<ParkingKey, ParkedSession>,
+    /// Of the sessions with `has_closed_link`.
+    closed_keys: BTreeSet<ParkingKey>,
     by_identity: BTreeMap<Name, IdentityUsage>,
     by_service: BTreeMap<Name, BTreeSet<ParkingKey>>,
     /// At most `2 * IDENTITY_SHARE_DIVISOR` identities exceed their share.
@@ -113,6 +112,7 @@ impl Parking {
             stream_capacity,
             sessions,
             evicted,
+            closed_keys: BTreeSet::new(),
             by_identity,
             by_service,
             large_identities,
@@ -135,6 +135,7 @@ impl Parking {
         usage.stream_count += session.stream_count;
         usage.reserved_bytes += session.reserved_bytes;
         session.services.iter().for_each(|(name, _)| _ = self.by_service.entry(name.clone()).or_default().insert(key));
+        self.closed_keys.extend(session.has_closed_link.then_some(key));
         self.statistics.session_count += 1;
         self.statistics.stream_count += session.stream_count;
         self.statistics.reserved_bytes += session.reserved_bytes;
@@ -210,9 +211,26 @@ impl Parking {
         self.list_evictable_ranges().flat_map(|range| keys.range(range))
     }
 
+    /// Leaves out those of `keys` that are spared: the ones from `end` on whose client has closed no link. `keys` is sorted,
+    /// and has every evictable session that `is_member` accepts.
+    fn select_unspared_keys<'a>(
+        &'a self,
+        keys: impl Iterator<Item = &'a ParkingKey>,
+        end: Instant,
+        is_member: impl Fn(&ParkedSession) -> bool,
+    ) -> impl Iterator<Item = &'a ParkingKey> {
+        let is_exempt = |key: &ParkingKey| self.exemption.as_ref().is_some_and(|it| it.failure_times.contains(&key.0));
+        let closed = self.closed_keys.range((end, 0)..);
+        keys.take_while(move |key| key.0 < end)
+            .chain(closed.filter(move |key| !is_exempt(key) && is_member(&self.sessions[key])))
+    }
+
     /// Sessions that have failed since this time may only be congested.
     fn get_evictable_end(&self) -> Instant {
-        let list_stream_counts = |since| self.sessions.range((since, 0)..).map(|(_, session)| session.stream_count);
+        let list_stream_counts = |since| {
+            let sessions = self.sessions.range((since, 0)..).map(|(_, session)| session);
+            sessions.filter(|it| !it.has_closed_link).map(|it| it.stream_count)
+        };
         self.returns.as_ref().map_or(Instant::NEVER, |returns| returns.get_evictable_end(list_stream_counts))
     }
 
@@ -222,13 +240,14 @@ impl Parking {
             return Instant::NEVER;
         };
         returns.get_evictable_end(|since| {
-            keys.range((since, 0)..).map(|key| self.sessions[key].count_service_streams(service))
+            let sessions = keys.range((since, 0)..).map(|key| &self.sessions[key]);
+            sessions.filter(|it| !it.has_closed_link).map(|it| it.count_service_streams(service))
         })
     }
 
     fn list_evictable_sessions(&self) -> impl Iterator<Item = (&ParkingKey, &ParkedSession)> {
-        let end = self.get_evictable_end();
-        self.list_evictable_ranges().flat_map(|range| self.sessions.range(range)).take_while(move |it| it.0.0 < end)
+        let keys = self.list_evictable_ranges().flat_map(|range| self.sessions.range(range)).map(|(key, _)| key);
+        self.select_unspared_keys(keys, self.get_evictable_end(), |_| true).map(|key| (key, &self.sessions[key]))
     }
 
     /// Returns whether the session was being evicted.
@@ -239,6 +258,7 @@ impl Parking {
 
     fn take_session(&mut self, key: ParkingKey) -> Option<ParkedSession> {
         let session = self.sessions.remove(&key)?;
+        self.closed_keys.remove(&key);
         let usage = self.by_identity.get_mut(&session.identity).expect("`insert` has listed the session");
         usage.keys.remove(&key);
         usage.stream_count -= session.stream_count;
@@ -302,7 +322,7 @@ impl Parking {
         if let Some(count) = service_excess {
             let end = self.get_service_evictable_end(service);
             let candidates = self.by_service.get(service).into_iter().flat_map(|keys| self.list_evictable_keys(keys));
-            let candidates = candidates.take_while(|key| key.0 < end);
+            let candidates = self.select_unspared_keys(candidates, end, |it| count_streams(it) > 0);
             self.select_sessions(&mut keys, candidates, count, count_streams).ok_or(Reason::ServiceLimit)?;
         }
         keys.into_iter().for_each(|key| _ = self.evict_session(Some(key)));
@@ -353,9 +373,11 @@ impl Parking {
     }
 
     fn evict_oldest(&mut self) -> bool {
-        let large = self.large_identities.iter().map(|identity| &self.by_identity[identity].keys);
-        let oldest = large.filter_map(|keys| self.list_evictable_keys(keys).next()).min();
-        let oldest = oldest.filter(|key| key.0 < self.get_evictable_end());
+        let find_oldest = |identity: &Name| {
+            let keys = self.list_evictable_keys(&self.by_identity[identity].keys);
+            self.select_unspared_keys(keys, self.get_evictable_end(), |it| it.identity == *identity).next()
+        };
+        let oldest = self.large_identities.iter().filter_map(find_oldest).min();
         self.evict_session(oldest.or_else(|| self.list_evictable_sessions().next().map(|it| it.0)).copied())
     }
 
@@ -374,19 +396,55 @@ impl Parking {
 mod tests {
     use std::sync::Weak;
 
+    use rand::{RngExt, SeedableRng, rngs::StdRng};
+
     use super::*;
     use crate::connector::inbox::Inbox;
+
+    fn create_session(identity: &Name, service: &Name, stream_count: usize, has_closed_link: bool) -> ParkedSession {
+        let inboxes = Arc::new([Inbox::default()]);
+        let address = Arc::new(SessionAddress { session: Weak::new(), worker_index: 0.into(), inboxes });
+        let (identity, services) = (identity.clone(), vec![(service.clone(), stream_count)]);
+        let (peer_addresses, reserved_bytes) = (Vec::new(), 0);
+        ParkedSession { address, identity, services, peer_addresses, stream_count, reserved_bytes, has_closed_link }
+    }
+
+    /// Parks random sessions, and evicts at a service's limit or for descriptors until none gives way.
+    #[test]
+    fn a_closed_link_ends_a_sessions_sparing_and_keeps_its_order() {
+        let [service, identity] = ["full", "laptop"].map(|name| name.parse::<Name>().unwrap());
+        let now = Instant::ZERO + Duration::from_secs(1000);
+        for seed in 0..400 {
+            let rng = &mut StdRng::seed_from_u64(seed);
+            let (has_return, is_service_limit, is_identity_large) = (rng.random(), rng.random(), rng.random());
+            let mut parking = Parking::new(Budget::new(1 << 30), if is_identity_large { 16 } else { usize::MAX });
+            let mut expected_keys = BTreeSet::new();
+            for number in 0..8 {
+                let (age, has_closed_link) = (Duration::from_millis(rng.random_range(4500..60_000)), rng.random());
+                parking.insert((now - age, number), create_session(&identity, &service, 1, has_closed_link));
+                let is_spared = has_return && !has_closed_link && age <= MAX_CONGESTION_OUTAGE;
+                expected_keys.extend((!is_spared).then_some((now - age, number)));
+            }
+            if has_return {
+                parking.record_return(now, now - RESUME_TIMEOUT, false, std::iter::once(&service));
+            }
+            let evict_next = || {
+                match is_service_limit {
+                    true => _ = parking.evict_for_limits((&service, Some(0)), (&identity, None)),
+                    false => _ = parking.evict_oldest(),
+                }
+                parking.evicted.pop_first().map(|(key, _)| key)
+            };
+            assert_eq!(Vec::from_iter(std::iter::from_fn(evict_next)), Vec::from_iter(expected_keys), "seed {seed}");
+        }
+    }
 
     #[test]
     fn only_a_services_own_returns_spare_its_sessions_at_its_limit() {
         let [full, other, identity] = ["full", "other", "laptop"].map(|name| name.parse::<Name>().unwrap());
         for (returning, expected) in [(&other, Ok(())), (&full, Err(Reason::ServiceLimit))] {
             let mut parking = Parking::new(Budget::new(1 << 30), usize::MAX);
-            let inboxes = Arc::new([Inbox::default()]);
-            let address = Arc::new(SessionAddress { session: Weak::new(), worker_index: 0.into(), inboxes });
-            let (identity, services, peer_addresses) = (identity.clone(), vec![(full.clone(), 2)], Vec::new());
-            let session =
-                ParkedSession { address, identity, services, peer_addresses, stream_count: 2, reserved_bytes: 0 };
+            let session = create_session(&identity, &full, 2, false);
             let failed_at = Instant::ZERO + Duration::from_secs(100);
             parking.insert((failed_at, 1), session);
             parking.record_return(failed_at + 2 * RESUME_TIMEOUT, failed_at, false, std::iter::once(returning));

@@ -67,8 +67,8 @@ pub struct ConnectorSession {
     pub(super) superseded_at: Option<Instant>,
     /// The timer of [`Self::review_lease`], which is the only one of a parked session without circuits.
     pub(super) review_at: Instant,
-    /// What the quotas count while the session is parked: its key there, and its live streams.
-    pub(super) parking_entry: Option<(ParkingKey, usize)>,
+    /// What the quotas count while the session is parked: its key there, its live streams, and `has_closed_link`.
+    pub(super) parking_entry: Option<(ParkingKey, usize, bool)>,
     /// The ticket of each stream that connects to its service or waits to.
     pub(super) connect_tickets: BTreeMap<StreamKey, u64>,
     /// Of each stream that has a socket.

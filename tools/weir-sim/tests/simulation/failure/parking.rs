@@ -371,6 +371,25 @@ fn new_streams_evict_no_client_of_a_congested_network_but_one_that_stays_away() 
     Ok(())
 }
 
+/// The newer session's proxy closes its links. See `journal/bugs/congestion-eviction.md`.
+#[test]
+fn a_client_whose_links_were_closed_is_not_evicted_before_an_older_silent_one() -> TestResult {
+    let mut topology = create_network(3);
+    let limits = ServiceLimits { max_streams: 2, ..ServiceLimits::default() };
+    topology.connector_config.services.insert(get_service_name(0), limits);
+    let (mut simulation, clients) = start_network(topology)?;
+    let handles = [0, 1].map(|index| simulation.add_stream(StreamPlan::keystrokes(clients[index], 0, millis(500), 99)));
+    simulation.run_for(seconds(2))?;
+    simulation.inject_fault(Fault::Cut(clients[0], Direction::Both))?;
+    simulation.run_for(seconds(14))?;
+    simulation.inject_fault(Fault::StopProxy(clients[1]))?;
+    simulation.run_for(seconds(6))?;
+    simulation.add_stream(StreamPlan::download(clients[2], 0, 100));
+    simulation.run_for(seconds(2))?;
+    assert_eq!(handles.map(|handle| is_evicted(&simulation, handle)), [true, false]);
+    Ok(())
+}
+
 /// Three laptops with a stream each sleep for 6 s in turn, and a client that holds the rest of a limit is cut off.
 #[test]
 fn a_few_returns_keep_no_new_stream_out_for_an_absent_client() -> TestResult {
@@ -515,4 +534,27 @@ fn a_stream_that_ends_in_an_old_parked_session_extends_no_later_exemption() -> T
     assert!(simulation.get_stream(handle).is_complete());
     assert!(is_evicted(&simulation, old_handle));
     Ok(())
+}
+
+mod known_issues {
+    use super::*;
+
+    /// One laptop returns from 6 s of silence, which spares the other. See `journal/bugs/congestion-eviction.md`.
+    #[test]
+    #[should_panic(expected = "kept out")]
+    fn a_parked_session_keeps_no_live_client_out_after_another_has_returned() {
+        let mut topology = create_network(3);
+        let limits = ServiceLimits { max_streams: 2, ..ServiceLimits::default() };
+        topology.connector_config.services.insert(get_service_name(0), limits);
+        let (mut simulation, clients) = start_network(topology).unwrap();
+        (0..2).for_each(|index| _ = simulation.add_stream(StreamPlan::keystrokes(clients[index], 0, millis(500), 99)));
+        simulation.run_for(seconds(2)).unwrap();
+        simulation.inject_fault(Fault::Cut(clients[0], Direction::Both)).unwrap();
+        simulation.schedule_fault(seconds(8), Fault::Pause(clients[1]));
+        simulation.schedule_fault(seconds(14), Fault::Recover(clients[1]));
+        simulation.run_for(seconds(15)).unwrap();
+        let handle = simulation.add_stream(StreamPlan::download(clients[2], 0, 100));
+        simulation.run_for(seconds(2)).unwrap();
+        assert!(simulation.get_stream(handle).is_complete(), "the live client is kept out");
+    }
 }
