@@ -40,7 +40,9 @@ keepalives on all bulk connections of the relay. Those grew to 4,000 packets a s
 relay that degraded afterwards. A queue now also needs a delay that varies by 50 ms, and paced cells of four clients that wait. With that, six seeds built 1,645 to 4,534 hops and had 45 to 2,059
 interruptions. A second tester added 80 ms of jitter and 16 light transfers, and 771 of 1,600 opens were refused again.
 So the delay must now stand at 300 ms and vary by 150. That case then refused none, in one run. In the test's seeds this still builds 1.6 hops per circuit instead of 2.3, but has as many interruptions as no marks: 3,277.
-A longer route that exceeds both values is still taken for a queue, for up to 20 minutes.
+A longer route that exceeded both values was then still taken for a queue for up to 20 minutes, the time for which a relay remembers a link's normal RTT.
+A queue is now measured from the lowest delay of the last 30 to 60 s, which bounds that to a minute. In its first minute, such a route and a queue give the relay the same pongs.
+The cost is that a longer overload is marked only while its queue is 300 ms above its own recent lowest.
 
 **On real hosts** the gain is [not shown](../beyond-target.md#do-the-marks-help-on-real-hosts).
 
@@ -49,4 +51,4 @@ others' queue for TCP's. The last row lowers the later keystroke p99 from 4 to 1
 admits at least 100 a second.
 
 **Test.** `packet_limit::the_response_to_full_hosts_adds_little_load_and_strands_no_keystrokes` in `weir-sim` bounds the builds, and the interruptions that remain.
-`a_longer_route_between_all_relays_is_no_overload` fails with the first form.
+`a_longer_route_between_all_relays_is_no_overload` fails with the first form. In `weir-proto`, `relay::health::tests` has the bound of a minute, and an expected failure for that minute.

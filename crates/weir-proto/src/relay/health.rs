@@ -26,6 +26,8 @@ const STANDING_THRESHOLDS_PERCENT: (u32, u32) = (125, 110);
 const STANDING_SAMPLE_COUNT: usize = 6;
 /// A longer route rarely adds as much to most of the nearest links, and a mark would then refuse opens.
 const QUEUE_THRESHOLDS_MS: (u16, u16) = (300, 200);
+/// A queue is measured from the lowest delay of one to two such windows, so a longer route counts as one for no longer.
+const QUEUE_WINDOW: Duration = Duration::from_secs(30);
 /// A longer route's delay is constant, and a queue's is not.
 const MIN_QUEUE_VARIATION_MS: u16 = 150;
 const LOAD_THRESHOLDS_PERCENT: (u8, u8) = (90, 75);
@@ -118,6 +120,10 @@ struct Record {
     peak_ms: u16,
     /// The best of the latest samples.
     standing_ms: u16,
+    /// The best sample of the last `QUEUE_WINDOW`.
+    base_delay: WindowedMinimum,
+    /// `standing_ms` above `base_delay`.
+    queue_ms: u16,
     backlog: Backlog,
     /// The accounts that wait now, if the link carries bulk traffic.
     waiting_count: Option<usize>,
@@ -138,6 +144,8 @@ impl Record {
             is_suspect,
             peak_ms: 0,
             standing_ms: 0,
+            base_delay: WindowedMinimum::default(),
+            queue_ms: 0,
             backlog,
             waiting_count,
             impairment,
@@ -151,6 +159,8 @@ impl Record {
         let mut delays_ms = self.delays_ms;
         let latest = delays_ms.iter().cycle().skip(self.next_index + SAMPLE_COUNT - STANDING_SAMPLE_COUNT);
         self.standing_ms = latest.take(STANDING_SAMPLE_COUNT).copied().min().unwrap_or(0);
+        let base_delay = self.base_delay.update(now, delay, QUEUE_WINDOW);
+        self.queue_ms = self.standing_ms.saturating_sub(base_delay.as_millis().try_into().unwrap_or(u16::MAX));
         self.peak_ms = delays_ms.into_iter().max().unwrap_or(0);
         self.is_suspect = self.peak_ms >= DELAY_THRESHOLDS_MS.0;
         let tail_ms = *delays_ms.select_nth_unstable(SAMPLE_COUNT - TAIL_RANK).1;
@@ -240,7 +250,8 @@ impl HealthMonitor {
         let standing_ms = self.get_common_value(|it| it.standing_ms);
         let waiting_count: usize = self.records.values().filter_map(|record| record.waiting_count).sum();
         self.demand.record_tick(waiting_count >= MIN_CONTENDING_COUNT);
-        self.has_standing_queue = passes_threshold(standing_ms, self.has_standing_queue, QUEUE_THRESHOLDS_MS)
+        let queue_ms = self.get_common_value(|it| it.queue_ms);
+        self.has_standing_queue = passes_threshold(queue_ms, self.has_standing_queue, QUEUE_THRESHOLDS_MS)
             && self.measured_impairment.extra_delay_ms.saturating_sub(standing_ms) >= MIN_QUEUE_VARIATION_MS
             && self.demand.is_persistent;
         let threshold = get_threshold(self.normal_jitter, standing_ms, was_slow);
@@ -298,5 +309,68 @@ impl HealthMonitor {
             record.impairment.subtract_normal(self.normal_jitter, get_threshold(jitter, record.standing_ms, false))
         };
         self.records.iter().map(move |(name, record)| (name, judge_link(record))).filter(|(_, it)| it.is_degraded())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{RngExt, SeedableRng, rngs::StdRng};
+
+    use super::*;
+
+    const TICK: Duration = Duration::from_millis(100);
+    const NORMAL_RTT: Duration = Duration::from_millis(20);
+
+    /// Runs a busy relay whose links get the delay of `draw_delay_ms`, a function of the time since the change, for
+    /// 5 minutes. Returns the times since the change at which it has found a standing queue.
+    fn list_queue_times(seed: u64, draw_delay_ms: impl Fn(Duration, &mut StdRng) -> u64) -> Vec<Duration> {
+        let (rng, mut monitor) = (&mut StdRng::seed_from_u64(seed), HealthMonitor::default());
+        let peers: Vec<Name> = (0..PANEL_SIZE).map(|index| format!("relay-{index}").parse().unwrap()).collect();
+        let (start, calm_tick_count) = (Instant::ZERO + Duration::from_secs(10_000), rng.random_range(100..700));
+        let (changed_at, mut queue_times) = (start + TICK * calm_tick_count, Vec::new());
+        for now in (0..calm_tick_count + 3000).map(|index| start + TICK * index) {
+            for peer in &peers {
+                let delay_ms = if now < changed_at { 0 } else { draw_delay_ms(now - changed_at, rng) };
+                let pong = Some(((now, NORMAL_RTT + Duration::from_millis(delay_ms)), NORMAL_RTT));
+                let sample =
+                    LinkSample { pong, bytes_per_second: 1 << 20, lost_bytes_per_second: 0.0, waiting_count: 2 };
+                monitor.record_link(now, peer, &sample);
+            }
+            monitor.review_records(now);
+            monitor.finish_tick(now, Workload { load_percent: 10, account_count: 20, forwarded_bytes_per_second: 0 });
+            queue_times.extend(monitor.has_standing_queue.then_some(now - changed_at));
+        }
+        queue_times
+    }
+
+    #[test]
+    fn a_longer_route_that_varies_is_no_queue_after_a_minute() {
+        for seed in 0..12 {
+            let (extra_ms, jitter_ms) = (300 + 100 * seed, 200 + 100 * (seed % 3));
+            let queue_times = list_queue_times(seed, |_, rng| extra_ms + rng.random_range(0..jitter_ms));
+            assert!(queue_times.last() <= Some(&Duration::from_secs(61)), "seed {seed}: {:?}", queue_times.last());
+        }
+    }
+
+    /// The queue grows by 3 s in each 20 s, and then falls to about 0.5 s.
+    #[test]
+    fn a_queue_that_swings_is_found_for_as_long_as_it_lasts() {
+        let draw_delay_ms =
+            |time: Duration, rng: &mut StdRng| rng.random_range(500..900) + (time.as_millis() as u64 % 20_000) * 3 / 20;
+        let queue_times = list_queue_times(1, draw_delay_ms);
+        let last_minute_count = queue_times.iter().filter(|time| time.as_secs() >= 240).count();
+        assert!(last_minute_count >= 400, "{last_minute_count} of 600 ticks");
+    }
+
+    mod known_issues {
+        use super::*;
+
+        /// See `journal/bugs/packet-collapse.md`.
+        #[test]
+        #[should_panic(expected = "taken for a queue")]
+        fn a_longer_route_that_varies_is_never_a_queue() {
+            let queue_times = list_queue_times(1, |_, rng| 400 + rng.random_range(0..300));
+            assert!(queue_times.is_empty(), "the route is taken for a queue");
+        }
     }
 }
