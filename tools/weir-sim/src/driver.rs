@@ -41,7 +41,7 @@ impl Simulation {
 
     pub(crate) fn run_worker(&mut self, worker: usize) -> Result<(), Failure> {
         let (now, host) = (self.clock.now, self.workers[worker].host);
-        if self.processes[host.0].is_stopped() || matches!(self.workers[worker].machine, Machine::Killed) {
+        if self.processes[host.0].is_worker_stopped(worker) || matches!(self.workers[worker].machine, Machine::Killed) {
             return Ok(());
         }
         let _span =

@@ -37,6 +37,8 @@ pub enum Fault {
     Drain(HostId),
     /// Starts a connector's standby process beside the running one.
     StartSuccessor(HostId),
+    /// SIGSTOP for the running process, and not for that standby.
+    PausePredecessor(HostId),
     /// SIGKILL for that standby.
     KillSuccessor(HostId),
     /// Moves the sessions to the standby, if there is one, and ends the old process.
@@ -61,9 +63,11 @@ impl Simulation {
                 self.record_disturbance(host, DisturbanceKind::Crash);
                 self.kill_process(host);
             }
-            Fault::Pause(host) => {
+            Fault::Pause(host) | Fault::PausePredecessor(host) => {
                 self.record_disturbance(host, DisturbanceKind::Silence);
-                self.kill_successor(host);
+                if fault == Fault::Pause(host) {
+                    self.kill_successor(host);
+                }
                 self.processes[host.0].is_paused = !self.processes[host.0].workers.is_empty();
             }
             Fault::Stall(host, pattern, duration) => {

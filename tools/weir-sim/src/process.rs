@@ -141,6 +141,11 @@ impl Process {
     pub fn is_stopped(&self) -> bool {
         self.is_paused || self.stall_count > 0
     }
+
+    /// A standby runs beside a paused predecessor.
+    pub fn is_worker_stopped(&self, worker: usize) -> bool {
+        if self.successor.contains(&worker) { self.stall_count > 0 } else { self.is_stopped() }
+    }
 }
 
 impl Simulation {

@@ -54,6 +54,8 @@ const WATCH_TIMEOUT: Duration = Duration::from_secs(2);
 pub(super) struct LinkState {
     pub gossip: GossipState,
     pub watched_at: Instant,
+    /// A connector's earlier process has closed a link, or this link's process has said that it has taken over.
+    has_succeeded: bool,
     idle_sweep_count: u32,
     pub reservation: Option<Reservation>,
 }
@@ -249,8 +251,8 @@ impl Relay {
     }
 
     fn register_link(&mut self, id: LinkId, role: Role, reservation: Option<Reservation>) {
-        let state =
-            LinkState { gossip: GossipState::default(), watched_at: Instant::ZERO, idle_sweep_count: 0, reservation };
+        let (gossip, watched_at) = (GossipState::default(), Instant::ZERO);
+        let state = LinkState { gossip, watched_at, has_succeeded: false, idle_sweep_count: 0, reservation };
         self.link_states.insert(id, state);
         if role != Role::Client {
             self.infrastructure_links.push(id);
@@ -298,6 +300,7 @@ impl Relay {
     /// again. A later link belongs to the next successor.
     pub(super) fn close_predecessor_links(&mut self, id: LinkId) {
         let Some(current) = self.links.get(id).filter(|link| link.peer().role == Role::Connector) else { return };
+        self.link_states.get_mut(id).into_iter().for_each(|state| state.has_succeeded = true);
         let is_earlier =
             |link: &Link<_>| link.peer().name == current.peer().name && link.created_at() < current.created_at();
         let ids = self.infrastructure_links.iter().copied().filter(|&id| self.links.get(id).is_some_and(is_earlier));
@@ -313,6 +316,16 @@ impl Relay {
         later.any(|link| {
             link.accepts_transfers() || (!closed.is_overdue(now) && link.created_at() < closed.last_received_at())
         })
+    }
+
+    /// The connector's process has ended `closed`, so a standby with a later link is all that is left of that connector.
+    fn promote_standby_links(&mut self, closed: &Link<CircuitSide>) {
+        for &id in &self.infrastructure_links {
+            if let (Some(link), Some(state)) = (self.links.get(id), self.link_states.get_mut(id)) {
+                state.has_succeeded |=
+                    link.peer().name == closed.peer().name && link.created_at() > closed.created_at();
+            }
+        }
     }
 
     pub(super) fn count_client_circuits(&self, name: &Name) -> usize {
@@ -445,7 +458,7 @@ impl Relay {
         } else {
             tracing::warn!(event = "link_closed", peer = %name, %role, %reason, is_remote, circuits = link.circuit_count());
         }
-        self.link_states.remove(id);
+        let is_standby = self.link_states.remove(id).is_some_and(|it| link.accepts_transfers() && !it.has_succeeded);
         if let Some(ClientLinks { ids, .. }) = self.client_links.get_mut(name) {
             self.shared.client_link_count.fetch_sub(usize::from(*role == Role::Client), Relaxed);
             ids.retain(|&other| other != id);
@@ -463,6 +476,15 @@ impl Relay {
                 && let Some(stall) = self.links.find_unconfirmed_stall(now, link)
             {
                 departure.loss = departure.loss.and(LinkLoss::from_late_close(now, link, stall));
+            }
+            if is_standby {
+                // It has no sessions, and exits if the process that has them is stalled.
+                departure.loss.iter_mut().for_each(|loss| loss.is_closed = false);
+            } else if *role == Role::Connector
+                && (departure.loss.is_some_and(|loss| loss.is_closed)
+                    || (is_remote && reason == CloseReason::Restarting))
+            {
+                self.promote_standby_links(link);
             }
             self.replace_neighbor_link(now, id, departure);
         }

@@ -283,6 +283,43 @@ fn a_late_status_resets_no_stream_of_a_client_that_has_built_from_cached_statuse
     Ok(())
 }
 
+/// The standby gives up and exits. See `journal/bugs/standby-close.md`.
+#[test]
+fn streams_survive_a_pause_of_their_connector_during_an_upgrade_that_fails() -> TestResult {
+    for (seed, standby_ms) in (0..8).zip([1000, 3000, 5000, 9000].into_iter().cycle()) {
+        let (mut simulation, _) = start_workload(create_topology(6), create_access_link(), seed)?;
+        let connector = simulation.topology().select_hosts(Role::Connector)[0];
+        simulation.inject_fault(Fault::StartSuccessor(connector))?;
+        simulation.schedule_fault(millis(100 * (seed / 4)), Fault::PausePredecessor(connector));
+        simulation.schedule_fault(millis(standby_ms), Fault::KillSuccessor(connector));
+        simulation.run_for(seconds(18))?;
+        assert_complete_after_recovery(&mut simulation, &format!("seed {seed}"))?;
+    }
+    Ok(())
+}
+
+/// Both processes are killed, or the successor is killed at once or a while after the handover.
+#[test]
+fn a_connector_that_is_killed_around_its_upgrade_resets_within_5_seconds() -> TestResult {
+    for (seed, delay_ms) in (0..8).zip([None, Some(0), Some(20), Some(3000)].into_iter().cycle()) {
+        let (mut simulation, client) = start_simulation(create_topology(6), seed)?;
+        simulation.expectation = Expectation::Safety;
+        simulation.add_stream(StreamPlan::keystrokes(client, 0, seconds(1), 100));
+        simulation.run_for(seconds(5))?;
+        let connector = simulation.topology().select_hosts(Role::Connector)[0];
+        simulation.inject_fault(Fault::StartSuccessor(connector))?;
+        simulation.run_for(millis(500))?;
+        if let Some(delay_ms) = delay_ms {
+            simulation.inject_fault(Fault::HandOver(connector))?;
+            simulation.run_for(millis(delay_ms))?;
+        }
+        simulation.inject_fault(Fault::Crash(connector))?;
+        simulation.run_for(seconds(5))?;
+        assert_eq!(list_outcomes(&simulation, client), create_resets(Reason::ConnectorClosed)[..1], "seed {seed}");
+    }
+    Ok(())
+}
+
 /// Every other relay works, and the connector reaches it.
 #[test]
 fn a_connector_leaves_relays_that_are_cut_off_from_the_others() -> TestResult {
