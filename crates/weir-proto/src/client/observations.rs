@@ -253,6 +253,8 @@ impl ConnectorWatch {
         // A status's age leaves out its way to this client.
         let rtt = network.links.iter().filter_map(|(_, link)| link.min_rtt()).min().unwrap_or_default();
         let closed_at = losses.clone().max().map(|it| it.0 - rtt / 2).filter(|_| losses.clone().all(|it| it.1));
+        // What has cut this client off may have closed the connector's links too, and it needs its time to dial again.
+        let closed_at = closed_at.map(|time| time.max(network.check.get_return_time()));
         let is_recent = |it: &&ReplicaPeriod| now - it.signed_at < REPLICA_STATUS_INTERVAL * 3 / 2;
         let replica_since = self.replica_relays.values().filter(is_recent).map(|period| period.since).min();
         let start_times = [closed_at, replica_since].map(|since| since.filter(|_| is_absent));

@@ -56,6 +56,8 @@ pub(crate) struct RelayCheck {
     dials: BTreeMap<Name, DialHistory>,
     /// The end of the last outage or stall. `None` while no relay is heard.
     online_since: Option<Instant>,
+    /// The end of the last outage. A stall does not move it.
+    returned_at: Instant,
     /// How long the last answered dial took.
     dial_time: Duration,
     /// The highest recent delay of a ping above its link's lowest RTT, and when it was measured.
@@ -64,6 +66,9 @@ pub(crate) struct RelayCheck {
 
 impl RelayCheck {
     pub fn update_contact(&mut self, now: Instant, is_online: bool, has_stalled: bool) {
+        if is_online && self.online_since.is_none() {
+            self.returned_at = now;
+        }
         self.online_since = is_online.then(|| self.online_since.filter(|_| !has_stalled).unwrap_or(now));
     }
 
@@ -75,6 +80,11 @@ impl RelayCheck {
     /// Returns the time from which this endpoint's observations count.
     pub fn get_online_time(&self) -> Instant {
         self.online_since.unwrap_or(Instant::NEVER)
+    }
+
+    /// Returns when this endpoint last heard a relay after hearing none.
+    pub fn get_return_time(&self) -> Instant {
+        self.returned_at
     }
 
     pub fn record_excess_delay(&mut self, now: Instant, delay: Duration) {

@@ -320,6 +320,23 @@ fn a_connector_that_is_killed_around_its_upgrade_resets_within_5_seconds() -> Te
     Ok(())
 }
 
+/// A load balancer in front of all relays stops, or one in front of all endpoints. See `journal/bugs/shared-outage-close.md`.
+#[test]
+fn streams_survive_closed_links_at_both_their_ends() -> TestResult {
+    for seed in 0..16 {
+        let (mut simulation, client) = start_workload(create_topology(4), create_access_link(), seed)?;
+        let topology = simulation.topology();
+        let endpoints = vec![client, topology.select_hosts(Role::Connector)[0]];
+        let hosts = if seed % 2 == 0 { topology.select_hosts(Role::Relay) } else { endpoints };
+        inject_faults(&mut simulation, &hosts, Fault::StopProxy)?;
+        simulation.run_for(millis(3000 + 700 * seed))?;
+        inject_faults(&mut simulation, &hosts, Fault::Recover)?;
+        simulation.run_for(seconds(10))?;
+        assert_complete_after_recovery(&mut simulation, &format!("seed {seed}"))?;
+    }
+    Ok(())
+}
+
 /// Every other relay works, and the connector reaches it.
 #[test]
 fn a_connector_leaves_relays_that_are_cut_off_from_the_others() -> TestResult {
