@@ -70,15 +70,14 @@ def start_busy_and_idle_clients(harness: Harness) -> None:
     harness.wait_for_recovery()
 
 
-def count_interruptions(harness: Harness, client: str) -> int:
-    return harness.network.nodes[client].log.read_bytes().count(b'"stream_interrupted"')
-
-
-def wait_for_reports(harness: Harness, fault: Fault, initial_counts: dict[str, int]) -> None:
-    """Waits until each client has reported `fault`, or its deadline. A pause below a heartbeat timeout is no break."""
-    for client, count in initial_counts.items():
-        while count_interruptions(harness, client) == count and time.time() < fault.started_at + DEADLINE_SECONDS:
-            time.sleep(0.1)
+def repair_relays(harness: Harness, faults: list[Fault]) -> None:
+    """A pause that ends before its report's deadline need not be reported, so each one lasts `OUTAGE_SECONDS`."""
+    pause_times = [fault.started_at for fault in faults if fault.action == "pause"]
+    time.sleep(max(0, max(pause_times, default=0) + OUTAGE_SECONDS - time.time()))
+    for fault in faults:
+        relay = harness.network.nodes[fault.node]
+        repair_node(relay, fault.action)
+        relay.wait_until_ready()
 
 
 def run_successive_failures(harness: Harness, relay_count: int) -> None:
@@ -88,18 +87,14 @@ def run_successive_failures(harness: Harness, relay_count: int) -> None:
     start_busy_and_idle_clients(harness)
     cases = list(itertools.product(["kill", "pause"], repeat=2)) * 2
     for actions in generator.sample(cases, len(cases)):
-        client, failed = generator.choice(harness.get_clients()), []
+        client, faults = generator.choice(harness.get_clients()), []
         for action in actions:
             # A silent entry is the hardest case, because the client is the last to notice it.
             relay = harness.get_hop(client, generator.choice([0, 0, 1, 2]))
-            failed.append((relay, action))
-            counts = {name: count_interruptions(harness, name) for name in harness.select_clients(relay)}
-            with harness.record_fault(action, relay.name, Outcome.RESUMED, list(counts)) as fault:
+            with harness.record_fault(action, relay.name, Outcome.RESUMED, harness.select_clients(relay)) as fault:
                 relay.send_signal(SIGNALS[action])
-        wait_for_reports(harness, fault, counts)
-        for relay, action in failed:
-            repair_node(relay, action)
-            relay.wait_until_ready()
+            faults.append(fault)
+        repair_relays(harness, faults)
         harness.wait_for_recovery()
 
 
