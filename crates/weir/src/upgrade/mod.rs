@@ -10,6 +10,7 @@
 
 mod channel;
 mod control;
+mod instance_lock;
 mod messages;
 mod monitor;
 mod predecessor;
@@ -20,7 +21,7 @@ use std::{path::Path, process::ExitCode, time::Duration};
 use anyhow::Result;
 use clap::Subcommand;
 
-use self::{control::Request, monitor::SignalThread, predecessor::UpgradeServer};
+use self::{control::Request, instance_lock::InstanceLock, monitor::SignalThread, predecessor::UpgradeServer};
 use crate::{config::Config, connector::ConnectorNode};
 
 /// From the start of a successor until it has attached to the relays. Streams keep running meanwhile.
@@ -57,9 +58,10 @@ pub fn run_command(command: Option<ConnectorCommand>, config_path: Option<&Path>
 }
 
 async fn run_connector(signal_thread: SignalThread, config: Config) -> Result<()> {
+    let lock = InstanceLock::acquire_lock(&config.get_state_directory()?).await?;
     let node = ConnectorNode::start(config, None, None).await?;
     let listener = control::bind_listener(&node.config.get_state_directory()?);
     UpgradeServer::new(&node, rustix::process::getpid().as_raw_pid(), Some(signal_thread))?
-        .run_node(node, listener)
+        .run_node(node, listener, lock)
         .await
 }

@@ -30,6 +30,7 @@ use super::{
     START_TIMEOUT, TRANSFER_TIMEOUT,
     channel::{Channel, Frame},
     control::{self, Request, Response},
+    instance_lock::InstanceLock,
     messages::{Hello, Instruction, Progress, SUCCESSOR_COMMAND},
     monitor::{SignalThread, exec_monitor, spawn_unmasked},
 };
@@ -75,14 +76,23 @@ impl UpgradeServer {
         })
     }
 
-    /// Without a `listener`, as on a full disk, the connector runs and cannot be upgraded.
-    pub async fn run_node(self, node: ConnectorNode, listener: io::Result<net::UnixListener>) -> Result<()> {
+    /// Without a `listener`, as on a full disk, the connector runs and cannot be upgraded. `lock` is released when it
+    /// begins to stop.
+    pub async fn run_node(
+        self,
+        node: ConnectorNode,
+        listener: io::Result<net::UnixListener>,
+        lock: InstanceLock,
+    ) -> Result<()> {
         let listener = listener.and_then(|it| it.set_nonblocking(true).and_then(|()| UnixListener::from_std(it)));
-        node.run(async move |connector, config| match listener {
-            Ok(listener) => self.serve_requests(&listener, connector, config).await,
-            Err(error) => {
-                tracing::warn!(event = "upgrades_unavailable", %error);
-                std::future::pending().await
+        node.run(async move |connector, config| {
+            let _lock = lock;
+            match listener {
+                Ok(listener) => self.serve_requests(&listener, connector, config).await,
+                Err(error) => {
+                    tracing::warn!(event = "upgrades_unavailable", %error);
+                    std::future::pending().await
+                }
             }
         })
         .await

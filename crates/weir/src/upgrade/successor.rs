@@ -20,6 +20,7 @@ use weir_proto::connector::Predecessor;
 use super::{
     START_TIMEOUT, TRANSFER_TIMEOUT,
     channel::{Channel, Frame},
+    instance_lock::InstanceLock,
     messages::{Hello, Instruction, Progress},
     monitor::watch_monitor,
     predecessor::UpgradeServer,
@@ -66,10 +67,11 @@ impl Takeover {
             ),
             None => None,
         };
+        let lock = InstanceLock::share_lock(&config.get_state_directory()?);
         let node = ConnectorNode::start(config, metrics_listener, Some(predecessor)).await?;
         let server = UpgradeServer::new(&node, self.hello.monitor_pid, None)?;
         self.receive_handover(&node.connector).await?;
-        server.run_node(node, Ok(self.control_listener)).await
+        server.run_node(node, Ok(self.control_listener), lock).await
     }
 
     /// Returns once the standby `connector` serves the predecessor's sessions.

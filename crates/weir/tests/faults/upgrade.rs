@@ -385,3 +385,19 @@ fn a_second_upgrade_waits_for_the_failover_of_the_first() {
     let is_restart = connector.read_events(INTERRUPTED)[0]["reason"] == "connector_restarting";
     assert!(elapsed.as_secs() >= 4 || !is_restart, "both upgrades took {elapsed:?}");
 }
+
+#[test]
+fn a_second_connector_with_the_same_state_directory_is_refused() {
+    let service = EchoService::start();
+    let mut network = DevNetwork::start(&["--relays=3", &service.format_argument("echo")]);
+    for _ in 0..2 {
+        let connector = network.get_node(CONNECTOR);
+        let output = create_command(&["connector", "--config", connector.config.to_str().unwrap()]).output().unwrap();
+        let error = String::from_utf8_lossy(&output.stderr);
+        assert!(!output.status.success() && error.contains("is already running"), "{error}");
+        upgrade_connector(connector);
+    }
+    network.get_node(CONNECTOR).kill();
+    network.restart_node(CONNECTOR);
+    wait_until("a stream opens", || network.open_stream(0, "echo").is_ok());
+}
