@@ -40,7 +40,7 @@ pub struct HealthMonitor {
     results: Arc<Mutex<BTreeMap<Name, Result<(), ConnectError>>>>,
     /// From [`classify_error`], for the services whose last probe has failed.
     causes: Arc<Mutex<BTreeMap<Name, &'static str>>>,
-    _tasks: JoinSet<()>,
+    tasks: JoinSet<()>,
 }
 
 impl HealthMonitor {
@@ -76,7 +76,13 @@ impl HealthMonitor {
             };
             tasks.spawn_on(probe_forever, runtime);
         }
-        Self { results, causes, _tasks: tasks }
+        Self { results, causes, tasks }
+    }
+
+    /// Whether the last probe of every service has reached no host.
+    pub fn is_every_host_silent(&self) -> bool {
+        let silent_count = self.causes.lock().values().filter(|code| ["timeout", "no_route"].contains(code)).count();
+        silent_count == self.tasks.len()
     }
 
     pub fn list_causes(&self) -> BTreeMap<Name, Name> {

@@ -249,10 +249,15 @@ impl Targets {
         let owner = Owner { is_open: true, is_connector: true, ..Owner::default() };
         if let Some((name, record_type)) = destination.and_then(|it| Some((it.host().to_owned(), it.record_type?))) {
             let (has_target, dialer) = (address.is_some(), dialer.clone());
+            let (targets, service) = (self.clone(), service.clone());
             let future = Box::pin(async move {
                 let response = match record_type {
                     RecordType::A => RecordResponse::from_existence(has_target || dialer.has_address(&name).await?),
-                    _ => RecordResponse::query(name, record_type).await?,
+                    _ => {
+                        let permit =
+                            targets.requested_names.start_query(&name, &service).map_err(ConnectError::Lookup)?;
+                        RecordResponse::query(name, record_type, permit).await?
+                    }
                 };
                 Ok(Attachment::new(ApplicationSocket::from_adapter(Box::new(response)), owner))
             });
@@ -384,7 +389,11 @@ impl Targets {
     /// Called about once a second.
     pub fn update_health(&self) {
         self.requested_names.limit_names();
-        for (service, result) in self.table.read().monitor.take_results() {
+        let results = self.table.read().monitor.take_results();
+        if !results.is_empty() {
+            self.connector.set_cut_off(self.table.read().monitor.is_every_host_silent());
+        }
+        for (service, result) in results {
             self.connector.set_service_health(&service, result.is_ok());
             match result {
                 Err(ConnectError::Service(error)) if !is_refusal(&error) => {

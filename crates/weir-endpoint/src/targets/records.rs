@@ -6,15 +6,13 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use tokio::{net::TcpStream, sync::Semaphore};
+use tokio::net::TcpStream;
 use weir_directory::RecordType;
 
-use super::{ConnectError, system_resolver};
+use super::{ConnectError, requested_names::LookupPermit, system_resolver};
 use crate::SocketAdapter;
 
 const EMPTY_RESPONSE: [u8; 12] = [0, 0, 0x80, 0, 0, 0, 0, 0, 0, 0, 0, 0];
-/// Each query blocks a thread, also after its stream has ended.
-static QUERY_PERMITS: Semaphore = Semaphore::const_new(64);
 
 /// The service's side of a stream that carries one DNS response, or nothing if there is no such record.
 pub struct RecordResponse(Mutex<Cursor<Vec<u8>>>);
@@ -25,8 +23,8 @@ impl RecordResponse {
         Self(Mutex::new(Cursor::new(if has_address { EMPTY_RESPONSE.into() } else { Vec::new() })))
     }
 
-    pub async fn query(name: String, record_type: RecordType) -> Result<Self, ConnectError> {
-        let permit = QUERY_PERMITS.acquire().await;
+    /// The query blocks a thread and holds `permit`, also after its stream has ended.
+    pub async fn query(name: String, record_type: RecordType, permit: LookupPermit) -> Result<Self, ConnectError> {
         let (sender, receiver) = tokio::sync::oneshot::channel();
         let send_query = move || {
             let _permit = permit;

@@ -8,7 +8,7 @@ use std::{
 };
 
 use parking_lot::{Mutex, RwLock};
-use weir_directory::HostPattern;
+use weir_directory::{HostPattern, Name};
 use weir_transport::{Answer, Resolver};
 
 use super::lookup::TargetLookup;
@@ -32,6 +32,21 @@ struct LookupState {
     running_counts: Mutex<HashMap<Option<HostPattern>, usize>>,
 }
 
+/// Counts a lookup as running until it is dropped.
+pub struct LookupPermit {
+    state: Arc<LookupState>,
+    pattern: Option<HostPattern>,
+}
+
+impl Drop for LookupPermit {
+    fn drop(&mut self) {
+        self.state.running_counts.lock().retain(|other, count| {
+            *count -= usize::from(*other == self.pattern);
+            *count > 0
+        });
+    }
+}
+
 impl RequestedNames {
     pub fn new() -> Self {
         let state = Arc::<LookupState>::default();
@@ -43,6 +58,11 @@ impl RequestedNames {
         *self.state.patterns.write() = patterns;
     }
 
+    /// Admits a query for the records of `name`. One that no wildcard matches counts for its `service`.
+    pub fn start_query(&self, name: &str, service: &Name) -> io::Result<LookupPermit> {
+        self.state.start_lookup(self.state.find_pattern(name).or(Some(HostPattern::Name(service.as_str().into()))))
+    }
+
     pub fn limit_names(&self) {
         self.resolver.limit_answers(MAX_NAME_COUNT);
         self.state.lookup.limit_bindings(MAX_NAME_COUNT);
@@ -50,26 +70,24 @@ impl RequestedNames {
 }
 
 impl LookupState {
-    fn look_up_name(&self, name: &str, set_interim_answer: impl Fn(&[IpAddr]) + Sync) -> io::Result<Answer> {
-        let pattern = HostPattern::list_matching(name).find(|pattern| self.patterns.read().contains(pattern));
-        self.start_lookup(&pattern)?;
-        let result = self.lookup.look_up_full_name(name, set_interim_answer);
-        self.running_counts.lock().retain(|other, count| {
-            *count -= usize::from(*other == pattern);
-            *count > 0
-        });
-        result
+    fn find_pattern(&self, name: &str) -> Option<HostPattern> {
+        HostPattern::list_matching(name).find(|pattern| self.patterns.read().contains(pattern))
     }
 
-    fn start_lookup(&self, pattern: &Option<HostPattern>) -> io::Result<()> {
+    fn look_up_name(self: &Arc<Self>, name: &str, set_interim_answer: impl Fn(&[IpAddr]) + Sync) -> io::Result<Answer> {
+        let _permit = self.start_lookup(self.find_pattern(name))?;
+        self.lookup.look_up_full_name(name, set_interim_answer)
+    }
+
+    fn start_lookup(self: &Arc<Self>, pattern: Option<HostPattern>) -> io::Result<LookupPermit> {
         let mut counts = self.running_counts.lock();
-        let count = counts.get(pattern).copied().unwrap_or(0);
+        let count = counts.get(&pattern).copied().unwrap_or(0);
         if count >= 2 * (MAX_LOOKUP_COUNT - counts.values().sum::<usize>()) {
             let message = format!("{count} lookups for the same entry of hosts have not ended");
             return Err(io::Error::new(io::ErrorKind::TimedOut, message));
         }
         counts.insert(pattern.clone(), count + 1);
-        Ok(())
+        Ok(LookupPermit { state: self.clone(), pattern })
     }
 }
 
@@ -79,11 +97,29 @@ mod tests {
 
     #[test]
     fn lookups_that_do_not_end_leave_threads_for_other_entries() {
-        let state = LookupState::default();
-        let count_admitted = |name: &str| {
+        let state = Arc::<LookupState>::default();
+        let start_lookups = |name: &str| {
             let pattern = HostPattern::list_matching(name).next();
-            (0..1000).filter(|_| state.start_lookup(&pattern).is_ok()).count()
+            Vec::from_iter((0..1000).filter_map(|_| state.start_lookup(pattern.clone()).ok()))
         };
-        assert_eq!(["a.example", "b.example", "c.example", "d.example"].map(count_admitted), [512, 171, 57, 19]);
+        let permits = ["a.example", "b.example", "c.example", "d.example"].map(start_lookups);
+        assert_eq!(permits.each_ref().map(Vec::len), [512, 171, 57, 19]);
+    }
+
+    #[test]
+    fn record_queries_that_do_not_end_leave_threads_for_other_zones() {
+        let names = RequestedNames::new();
+        names.set_patterns(
+            ["*.dead.example", "corp.example"]
+                .map(|it| it.parse::<weir_directory::HostEntry>().unwrap().pattern)
+                .into(),
+        );
+        let start_queries = |name: &str| {
+            Vec::from_iter((0..1000).filter_map(|_| names.start_query(name, &"domain".parse().unwrap()).ok()))
+        };
+        let permits = ["_ldap._tcp.dead.example", "_ldap._tcp.corp.example"].map(start_queries);
+        assert_eq!(permits.each_ref().map(Vec::len), [512, 171]);
+        drop(permits);
+        assert_eq!(start_queries("_ldap._tcp.corp.example").len(), 512);
     }
 }

@@ -55,17 +55,22 @@ impl AddressPolicy {
     /// Returns `false` if an entry in the policy's scope gives `address` to a service that the client may not use.
     pub fn allows_address(&self, address: SocketAddr) -> bool {
         let get_site = |name: &Name| self.directory.contents().services.get(name.as_str()).map(|it| &it.site);
-        let service = match self.scope {
+        let is_at_own_site = |name: &&Name| get_site(name) == get_site(&self.service);
+        let services = match self.scope {
+            // Another site's entry can exclude an address, but what it allows may be another host.
             ExclusionScope::Subnets => {
                 let destination = Destination::from_address(address.ip(), Some(address.port()));
-                self.directory.find_host(&destination.with_protocol(self.protocol)).ok().flatten()
+                let entries = self.directory.match_host(destination.host());
+                let entries =
+                    entries.filter(|(_, ports)| ports.iter().any(|it| it.contains(self.protocol, address.port())));
+                let mut services = entries.map(|(service, _)| service).peekable();
+                [services.peek().copied(), services.find(is_at_own_site)]
             }
             ExclusionScope::OwnSiteAddresses => {
-                let service = self.directory.find_single_address(address, self.protocol);
-                service.filter(|name| get_site(name) == get_site(&self.service))
+                [self.directory.find_single_address(address, self.protocol).filter(is_at_own_site), None]
             }
         };
-        service.is_none_or(|service| self.allows_service(service))
+        services.into_iter().flatten().all(|service| self.allows_service(service))
     }
 
     /// Whether `service`, or the one to which `destination` now leads, lets the client ask for that very name.

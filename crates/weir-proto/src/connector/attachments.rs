@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use rand::{RngExt, rngs::StdRng};
+use rand::{RngExt, rngs::StdRng, seq::IteratorRandom};
 use weir_directory::{
     AdmissionError, ConnectorStatus, Directory, DirectoryError, Name, Scope, SignedStatus, Status, StatusBody,
 };
@@ -29,6 +29,8 @@ use crate::{
 
 /// A relay that has not answered by then is passed over, although its dial goes on.
 const SLOW_DIAL: Duration = Duration::from_secs(1);
+/// Between the dials of a connector that has just lost its last link.
+const REDIAL_INTERVAL: Duration = Duration::from_millis(150);
 /// A relay is heard while it has answered a ping that is at most this old.
 const MAX_ANSWER_AGE: Duration = Duration::from_millis(1500);
 const SETTLED_CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -50,6 +52,8 @@ pub(super) struct Attachments {
     observed_at: Instant,
     /// When three relays were last heard at once.
     path_heard_at: Instant,
+    /// When `redial_relay` may next start a dial.
+    redial_at: Instant,
 }
 
 struct RelayState {
@@ -68,6 +72,8 @@ struct RelayState {
     delays: (Duration, Duration),
     /// The relay has closed its last link only because this connector's credential was outdated.
     needs_renewal: bool,
+    /// From when `redial_relay` may choose it. Never after a silence, a refusal or a request for a delay.
+    redial_at: Instant,
     /// The relay has closed its last link because this connector is revoked.
     has_revoked: bool,
     is_draining: bool,
@@ -192,6 +198,7 @@ impl Attachments {
         relay.clear_slot(slot.index);
         relay.record_failure(now, rng);
         relay.backoff.postpone(now, dial_delay, rng);
+        relay.redial_at = Instant::NEVER;
         self.check_at = now;
         Some(slot)
     }
@@ -340,6 +347,7 @@ impl Attachments {
         let is_complete = is_settled && selected.len() >= relay_count.min(self.relays.len());
         self.check_at = if is_complete { now + SETTLED_CHECK_INTERVAL } else { now };
         let mut has_changed = self.replace_stale_dial(now);
+        self.redial_relay(now, rng);
         // A relay's status lists this connector while any of its workers has a link, so every worker needs one.
         let in_use =
             self.relays.iter().filter(|(_, it)| it.needs_check_dial || (!it.is_draining && it.has_usable_link()));
@@ -358,6 +366,22 @@ impl Attachments {
             is_listed || relay.links.iter().any(Option::is_some)
         });
         has_changed
+    }
+
+    /// Clients reset their streams once this connector's links have been closed for a few seconds, and the backoffs of
+    /// all relays grow in step. So until then, a connector without any link tries some relay again at once.
+    fn redial_relay(&mut self, now: Instant, rng: &mut StdRng) {
+        let answered_at = self.relays.values().map(|relay| relay.answered_at).max().unwrap_or_default();
+        let is_recent = answered_at != Instant::ZERO && now - answered_at < RESUME_TIMEOUT + MAX_ANSWER_AGE;
+        if !is_recent || now < self.redial_at || self.relays.values().any(RelayState::has_usable_link) {
+            return;
+        }
+        let has_failed = |relay: &&mut RelayState| {
+            now >= relay.redial_at && !relay.backoff.is_due(now) && relay.links.iter().all(Option::is_none)
+        };
+        if let Some(relay) = self.relays.values_mut().filter(has_failed).choose(rng) {
+            (relay.needs_check_dial, self.redial_at) = (true, now + REDIAL_INTERVAL);
+        }
     }
 
     /// Every relay may have a pending dial from an address that this host has lost. While none has a link, one of those is
@@ -414,6 +438,7 @@ impl Attachments {
                 needs_check_dial: false,
                 delays: Default::default(),
                 needs_renewal: false,
+                redial_at: Instant::NEVER,
                 has_revoked: false,
                 is_draining: false,
                 random_cost: Duration::from_micros(rng.random_range(0..1000)),
@@ -568,6 +593,8 @@ impl Connector {
         if index.is_none() && !matches!(reason, CloseReason::Refused(_)) {
             return;
         }
+        let has_declined = matches!(reason, CloseReason::Refused(_) | CloseReason::Unavailable { .. });
+        relay.redial_at = if has_declined { Instant::NEVER } else { now + 3 * REDIAL_INTERVAL };
         relay.has_revoked = reason == CloseReason::Refused(AdmissionError::Revoked);
         relay.needs_renewal =
             matches!(reason, CloseReason::Refused(error) if Reason::Refused(error).is_outdated_credential());
@@ -614,7 +641,7 @@ impl Connector {
     /// link is this worker's.
     fn publish_status(&mut self, now: Instant, attachments: &mut Attachments) {
         let shared = &self.shared;
-        let unhealthy_services = shared.services.lock().unhealthy.iter().take(MAX_LISTED_SERVICES).cloned().collect();
+        let unhealthy_services = shared.services.lock().list_avoided_services(MAX_LISTED_SERVICES);
         let status = ConnectorStatus { unhealthy_services, process: shared.process };
         let body = StatusBody::Connector(status);
         let load_percent = shared.get_load_percent();

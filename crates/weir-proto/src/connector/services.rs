@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use weir_directory::{AdmissionError, Destination, Directory, Name, ServiceHealth};
+use weir_directory::{AdmissionError, Destination, Directory, Name, Protocol, ServiceHealth, TargetAddress};
 
 use super::{
     Connector, ConnectorSession, ConnectorShared,
@@ -23,7 +23,7 @@ use crate::{
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct ServiceLimits {
     pub max_streams: usize,
-    /// Further streams wait their turn, so that a burst does not overflow the service's accept queue.
+    /// For each port. Further streams wait their turn, so that a burst does not overflow its accept queue.
     pub max_pending_connects: usize,
 }
 
@@ -42,12 +42,15 @@ pub(super) struct Services {
     /// Streams that were refused before they had any state, and so had no event.
     unadmitted_count: u64,
     healthy: BTreeSet<Name>,
-    pub unhealthy: BTreeSet<Name>,
+    unhealthy: BTreeSet<Name>,
     /// Those of them whose host refused the last connect, so that another attempt delays no stream.
     refusing: BTreeSet<Name>,
+    /// No host has answered its last probe, or a stream's connect since then. The services that are not probed are then
+    /// probably unreachable too, and a flow gets no refusal that would show it.
+    is_cut_off: bool,
     is_audit_log_blocked: bool,
     /// With each stream's service.
-    pub admission: Admission<(Name, Arc<SessionAddress>, StreamKey)>,
+    pub admission: Admission<(Name, QueueKey, Arc<SessionAddress>, StreamKey)>,
     /// The tickets of the streams that it has refused, until they close.
     refused: BTreeSet<u64>,
     last_ticket: u64,
@@ -56,6 +59,20 @@ pub(super) struct Services {
 #[derive(Default)]
 struct ServiceState {
     stream_count: usize,
+    /// Only those that have a connect.
+    queues: BTreeMap<QueueKey, ConnectQueue>,
+}
+
+/// What a connect waits for. One port that does not answer must not delay the others.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum QueueKey {
+    Tcp(u16),
+    Udp,
+    Records,
+}
+
+#[derive(Default)]
+struct ConnectQueue {
     connecting_count: usize,
     /// By ticket.
     waiting: BTreeMap<u64, (Arc<SessionAddress>, StreamKey)>,
@@ -67,26 +84,50 @@ impl Services {
     }
 
     fn is_unresponsive(&self, service: &Name) -> bool {
-        self.unhealthy.contains(service) && !self.refusing.contains(service)
+        let is_known = self.unhealthy.contains(service);
+        if is_known { !self.refusing.contains(service) } else { self.is_cut_off }
+    }
+
+    /// Returns up to `max_count` services for which clients should prefer a replica.
+    pub fn list_avoided_services(&self, max_count: usize) -> Vec<Name> {
+        let unprobed = self.is_cut_off.then(|| self.limits.keys().filter(|it| !self.unhealthy.contains(*it)));
+        self.unhealthy.iter().chain(unprobed.into_iter().flatten()).take(max_count).cloned().collect()
+    }
+
+    /// Queues a connect that is admitted, and starts it if it is its turn.
+    fn queue_connect(
+        &mut self,
+        service: &Name,
+        (ticket, queue): (u64, QueueKey),
+        stream: (Arc<SessionAddress>, StreamKey),
+    ) {
+        let state = self.states.entry(service.clone()).or_default();
+        state.queues.entry(queue).or_default().waiting.insert(ticket, stream);
+        self.start_waiting_connects(service, queue);
     }
 
     /// Ends a connect or the wait for one, and gives the next streams their turns.
-    fn return_ticket(&mut self, service: &Name, ticket: u64) {
+    fn return_ticket(&mut self, service: &Name, (ticket, queue_key): (u64, QueueKey)) {
         let Some(state) = self.states.get_mut(service) else { return };
-        let was_waiting = state.waiting.remove(&ticket).is_some()
+        let queue = state.queues.entry(queue_key).or_default();
+        let was_waiting = queue.waiting.remove(&ticket).is_some()
             || self.admission.cancel_open(ticket)
             || self.refused.remove(&ticket);
-        state.connecting_count -= usize::from(!was_waiting);
-        self.start_waiting_connects(service);
+        queue.connecting_count -= usize::from(!was_waiting);
+        self.start_waiting_connects(service, queue_key);
     }
 
-    fn start_waiting_connects(&mut self, service: &Name) {
+    fn start_waiting_connects(&mut self, service: &Name, queue_key: QueueKey) {
         let Some(state) = self.states.get_mut(service) else { return };
-        while state.connecting_count < self.limits.get(service).copied().unwrap_or_default().max_pending_connects
-            && let Some((_, (address, key))) = state.waiting.pop_first()
+        let queue = state.queues.entry(queue_key).or_default();
+        while queue.connecting_count < self.limits.get(service).copied().unwrap_or_default().max_pending_connects
+            && let Some((_, (address, key))) = queue.waiting.pop_first()
         {
-            state.connecting_count += 1;
+            queue.connecting_count += 1;
             address.get_inbox().post_message(Message::Connect(address.session.clone(), key));
+        }
+        if queue.connecting_count == 0 && queue.waiting.is_empty() {
+            state.queues.remove(&queue_key);
         }
     }
 }
@@ -102,11 +143,10 @@ impl Connector {
         }
         for decision in decisions {
             match decision {
-                Decision::Connect(ticket, (service, address, key)) => {
-                    services.states.entry(service.clone()).or_default().waiting.insert(ticket, (address, key));
-                    services.start_waiting_connects(&service);
+                Decision::Connect(ticket, (service, queue, address, key)) => {
+                    services.queue_connect(&service, (ticket, queue), (address, key));
                 }
-                Decision::Refuse(ticket, (_, address, key)) => {
+                Decision::Refuse(ticket, (.., address, key)) => {
                     services.refused.insert(ticket);
                     address.get_inbox().post_message(Message::Refuse(address.session.clone(), key, now));
                 }
@@ -133,7 +173,7 @@ impl ConnectorSession {
         self.engine.sessions[self.key].next_stream_index = index + 1;
         let result = self
             .authorize_service(&service, destination.as_deref())
-            .and_then(|()| self.admit_stream(now, &service, has_replica));
+            .and_then(|()| self.admit_stream(now, &service, destination.as_deref(), has_replica));
         let peer = &self.signed_credential.credential.name;
         let key = result.inspect_err(|reason| {
             self.record_refusal(index, &service, destination.as_deref(), *reason);
@@ -178,8 +218,31 @@ impl ConnectorSession {
         if own_entry.is_some_and(|entry| entry.site == *site) { Ok(()) } else { Err(Reason::UnknownService) }
     }
 
+    fn select_queue(&self, service: &Name, destination: Option<&Destination>) -> QueueKey {
+        let find_port = || {
+            let directory = self.shared.get_directory()?;
+            let entry = directory.contents().services.get(service.as_str())?;
+            // The connector's file may have a target that the directory lacks.
+            let any_target = TargetAddress { host: String::new(), port: None };
+            let target = directory.contents().get_target(service, entry).unwrap_or(&any_target);
+            entry.select_address(service, Some(target), destination)?.port
+        };
+        match destination {
+            Some(it) if it.record_type.is_some() => QueueKey::Records,
+            Some(it) if it.protocol == Protocol::Udp => QueueKey::Udp,
+            _ => QueueKey::Tcp(find_port().unwrap_or(0)),
+        }
+    }
+
     /// One lock covers the checks and the counting, so that workers cannot pass a limit together.
-    fn admit_stream(&mut self, now: Instant, service: &Name, has_replica: bool) -> Result<StreamKey, Reason> {
+    fn admit_stream(
+        &mut self,
+        now: Instant,
+        service: &Name,
+        destination: Option<&Destination>,
+        has_replica: bool,
+    ) -> Result<StreamKey, Reason> {
+        let queue_key = self.select_queue(service, destination);
         let account = self.engine.sessions[self.key].account.clone();
         let services = &mut *self.shared.services.lock();
         let limits = services.limits.get(service).ok_or(Reason::ServiceNotConfigured)?;
@@ -207,17 +270,24 @@ impl ConnectorSession {
         (state.stream_count, services.last_ticket) = (state.stream_count + 1, services.last_ticket + 1);
         services.stream_count += 1;
         self.engine.streams[key].has_replica = has_replica;
-        self.connect_tickets.insert(key, services.last_ticket);
+        self.connect_tickets.insert(key, (services.last_ticket, queue_key));
         let worker_index = self.find_preferred_circuit().map_or(0, |circuit| circuit.worker_index);
         let load = self.engine.estimate_open_load(now, self.key);
         let request = OpenRequest { ticket: services.last_ticket, identity, worker_index, load };
-        if services.admission.admit_open(now, request, (service.clone(), self.address.clone(), key)).is_none() {
+        if services
+            .admission
+            .admit_open(now, request, (service.clone(), queue_key, self.address.clone(), key))
+            .is_none()
+        {
             self.shared.inboxes[usize::from(worker_index)].post_message(Message::Admit);
-        } else if state.connecting_count < limits.max_pending_connects && state.waiting.is_empty() {
-            state.connecting_count += 1;
+            return Ok(key);
+        }
+        let queue = state.queues.entry(queue_key).or_default();
+        if queue.connecting_count < limits.max_pending_connects && queue.waiting.is_empty() {
+            queue.connecting_count += 1;
             self.engine.push_event(StreamEvent::Connect(key, service.clone()));
         } else {
-            state.waiting.insert(services.last_ticket, (self.address.clone(), key));
+            queue.waiting.insert(services.last_ticket, (self.address.clone(), key));
         }
         Ok(key)
     }
@@ -225,14 +295,15 @@ impl ConnectorSession {
     /// Counts a stream that a predecessor has admitted. Unless the service has accepted it, it waits to connect.
     pub(super) fn adopt_stream(&mut self, key: StreamKey) {
         let Some(stream) = self.engine.streams.get(key).filter(|stream| stream.is_live()) else { return };
+        let queue_key = self.select_queue(&stream.service, stream.destination.as_deref());
         let services = &mut *self.shared.services.lock();
         let state = services.states.entry(stream.service.clone()).or_default();
         (state.stream_count, services.stream_count) = (state.stream_count + 1, services.stream_count + 1);
         if stream.phase == Phase::Opening {
             services.last_ticket += 1;
-            self.connect_tickets.insert(key, services.last_ticket);
-            state.waiting.insert(services.last_ticket, (self.address.clone(), key));
-            services.start_waiting_connects(&stream.service);
+            let ticket = (services.last_ticket, queue_key);
+            self.connect_tickets.insert(key, ticket);
+            services.queue_connect(&stream.service, ticket, (self.address.clone(), key));
         }
     }
 
@@ -251,7 +322,10 @@ impl ConnectorSession {
         if let Some(stream) = self.engine.streams.get(key).filter(|stream| stream.phase == Phase::Opening)
             && let Some(ticket) = self.connect_tickets.remove(&key)
         {
-            self.shared.services.lock().return_ticket(&stream.service, ticket);
+            let mut services = self.shared.services.lock();
+            services.is_cut_off &= !matches!(ticket, (_, QueueKey::Tcp(_)));
+            services.return_ticket(&stream.service, ticket);
+            drop(services);
             self.engine.mark_stream_open(now, key);
             self.record_opening(now, key);
         }
@@ -322,6 +396,11 @@ impl ConnectorShared {
         }
     }
 
+    /// While no probed host answers, clients prefer a replica for the other services too.
+    pub fn set_cut_off(&self, is_cut_off: bool) {
+        self.services.lock().is_cut_off = is_cut_off;
+    }
+
     /// The service's health is unknown again.
     pub fn clear_service_health(&self, service: &Name) {
         let Services { healthy, unhealthy, refusing, .. } = &mut *self.services.lock();
@@ -333,7 +412,7 @@ impl ConnectorShared {
         let mut services = self.services.lock();
         services.healthy.retain(|service| limits.contains_key(service));
         services.unhealthy.retain(|service| limits.contains_key(service));
-        services.limits = limits;
+        (services.limits, services.is_cut_off) = (limits, false);
     }
 
     /// Lists the services that the directory has at this connector's site.
@@ -401,10 +480,10 @@ mod tests {
         let credential = (Arc::new(introduction.signed_credential.clone()), 0);
         let (handle, _) = connector.find_or_create_session(NOW, credential, &introduction, true).unwrap();
         let waiting = connector.use_session(&handle, |session| {
-            let abandoned = session.admit_stream(NOW, &first, false).unwrap();
+            let abandoned = session.admit_stream(NOW, &first, None, false).unwrap();
             session.engine.remove_stream(NOW, abandoned, Outcome::Reset(Reason::ApplicationReset));
-            session.admit_stream(NOW, &second, false).unwrap();
-            session.admit_stream(NOW, &first, false).unwrap()
+            session.admit_stream(NOW, &second, None, false).unwrap();
+            session.admit_stream(NOW, &first, None, false).unwrap()
         });
         connector.use_session(&handle, |session| while session.poll_stream_event().is_some() {});
         connector.advance(NOW);

@@ -70,7 +70,7 @@ pub struct ConnectorSession {
     /// What the quotas count while the session is parked: its key there, its live streams, and `has_closed_link`.
     pub(super) parking_entry: Option<(ParkingKey, usize, bool)>,
     /// The ticket of each stream that connects to its service or waits to.
-    pub(super) connect_tickets: BTreeMap<StreamKey, u64>,
+    pub(super) connect_tickets: BTreeMap<StreamKey, (u64, super::services::QueueKey)>,
     /// Of each stream that has a socket.
     pub(super) resolved_addresses: BTreeMap<StreamKey, DialedAddress>,
     /// Of each UDP flow that has a socket.

@@ -460,3 +460,53 @@ fn example_topology_is_valid() {
     let output = deployment.run_admin(&["apply", "--dry-run", path]);
     assert!(output.contains("ports [21, 50000-50099]") && output.contains("target 10.20.1.15:6432"), "{output}");
 }
+
+#[test]
+fn allowed_address_of_another_site_lifts_no_exclusion() {
+    require_lab!();
+    let deployment = start_site("['10.20.0.0/16']");
+    let services = "
+        [[service]]
+        name = 'valves'
+        site = 'site'
+        hosts = ['10.20.0.0/30']
+        port = 5000
+        [[service]]
+        name = 'namesake'
+        site = 'restricted'
+        hosts = ['10.20.0.2', '10.20.0.9']
+        port = 5000
+    ";
+    replace_in_topology(&deployment, "sites = ['site']", "services = ['plant', 'reports']");
+    fs::write(deployment.get_topology_path(), fs::read_to_string(deployment.get_topology_path()).unwrap() + services)
+        .unwrap();
+    replace_in_topology(&deployment, "services = ['plant', 'reports']", "services = ['plant', 'namesake']");
+    let client = deployment.start_client("laptop");
+    assert_dialed(open_socks(&client, "alias.plant.example", 5000).unwrap(), "10.20.0.9 5000");
+    for host in ["a.plant.example", "deep.b.plant.example"] {
+        assert_eq!(open_socks(&client, host, 5000).err(), Some(NOT_ALLOWED_CODE), "{host}");
+    }
+}
+
+#[test]
+fn connects_to_a_silent_port_delay_no_other_port_of_the_host() {
+    require_lab!();
+    let deployment = start_site("['10.20.0.0/16']");
+    add_services(
+        &deployment,
+        "[[service]]\nname = 'host'\nsite = 'site'\nhosts = ['listed.example']\nports = [80, 6000]\n",
+    );
+    let (client, site) = (deployment.start_client("laptop"), &deployment.connector.host);
+    let rules = "add table ip test; add chain ip test input { type filter hook input priority 0; }; \
+                 add rule ip test input tcp dport 6000 drop";
+    read_output(site.command("nft").arg(rules));
+    let count_pending =
+        || read_output(site.command("ss").args(["-Htn", "state", "syn-sent", "dport", "6000"])).lines().count();
+    thread::scope(|scope| {
+        let opens = Vec::from_iter((0..130).map(|_| scope.spawn(|| open_socks(&client, "listed.example", 6000))));
+        wait_until("max_pending_connects is reached", || count_pending() == 128);
+        assert_dialed(open_socks(&client, "listed.example", 80).unwrap(), "10.20.0.9 80");
+        assert!(opens.iter().all(|open| !open.is_finished()));
+        read_output(site.command("nft").args(["flush", "ruleset"]));
+    });
+}

@@ -542,6 +542,20 @@ fn a_connector_whose_service_is_unhealthy_is_the_last_resort() -> TestResult {
     Ok(())
 }
 
+#[test]
+fn a_connector_that_reaches_no_probed_host_is_the_last_resort_for_every_service() -> TestResult {
+    let (mut simulation, client, first) = start_idle_session(create_replicated_topology(6), 1)?;
+    simulation.get_connector(first).unwrap().set_cut_off(true);
+    let second = complete_request(&mut simulation, client, 0)?;
+    assert_ne!(second, first);
+    simulation.get_connector(second).unwrap().set_cut_off(true);
+    let last_resort = complete_request(&mut simulation, client, 0)?;
+    // Its successful connect shows that it reaches the site after all.
+    simulation.run_for(seconds(3))?;
+    assert_eq!(complete_request(&mut simulation, client, 0)?, last_resort);
+    Ok(())
+}
+
 /// Makes `relays` answer every `Create` with a refusal.
 fn refuse_circuits(simulation: &mut Simulation, relays: Vec<HostId>, reason: Reason) {
     let topology = simulation.topology().clone();

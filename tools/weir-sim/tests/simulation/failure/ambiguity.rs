@@ -101,3 +101,17 @@ fn a_connector_that_is_cut_off_beside_a_replica_looks_like_one_without_power() -
         Ok(list_other_hosts(simulation, &[connector]))
     })
 }
+
+#[test]
+fn a_proxy_of_the_site_that_returns_before_the_reset_is_due_loses_no_stream() -> TestResult {
+    for seed in 0..12 {
+        let (mut simulation, _) = start_workload(create_topology(6), create_access_link(), seed)?;
+        let [.., connector] = simulation.get_path(get_first_handle(&simulation)).unwrap();
+        simulation.inject_fault(Fault::StopProxy(connector))?;
+        simulation.run_for(millis(2400 + 100 * seed))?;
+        simulation.inject_fault(Fault::Recover(connector))?;
+        simulation.run_until_closed(seconds(60))?;
+        assert!(simulation.streams().iter().all(|stream| stream.is_complete()), "seed {seed}");
+    }
+    Ok(())
+}
