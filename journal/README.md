@@ -76,6 +76,7 @@ Each entry is one design decision: the problem, every option with its numbers, a
 - [The device's routes](tun-routes.md)
 - [Avoiding the device for one socket](tun-bypass.md)
 - [Who answers a name without systemd-resolved](tun-dns.md)
+- [Refusing a service's name on other links](tun-query-filter.md)
 - [Local interfaces](local-interfaces.md)
 - [Naming the part of a path that limits a transfer](path-diagnosis.md)
 

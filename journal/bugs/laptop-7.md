@@ -1,6 +1,6 @@
 # laptop-7: after a fault, the access network answers for a service's name
 
-Status: fixed for resolvers that use three servers
+Status: fixed where the helper has its query filter, and elsewhere for resolvers that use three servers
 
 Found by a model tester.
 
@@ -14,4 +14,4 @@ Found by a model tester.
 
 **Test.** `failed_lookup_of_a_service_reaches_no_other_server` in `networks::tun::resolvers`.
 
-`known_issues::resolver_with_more_than_three_servers_gets_no_answer_while_the_client_is_stopped` is expected to fail. That gap, and the milliseconds after another program has replaced the file, need the same filter as [laptop-6](laptop-6.md).
+[A filter](../tun-query-filter.md) covers resolvers with more servers, and the milliseconds after another program has replaced the file: `server_of_another_link_gets_every_name_but_those_of_services` in `networks::tun::query_filter`. `known_issues::resolver_with_more_than_three_servers_gets_no_answer_while_the_client_is_stopped` has a name server on loopback, so no filter, and is expected to fail.

@@ -189,7 +189,7 @@ fn decode_entry(body: &[u8]) -> Option<SocketEntry> {
     })
 }
 
-pub(crate) fn list_interface_indexes() -> io::Result<Vec<u32>> {
+pub fn list_interface_indexes() -> io::Result<Vec<u32>> {
     // SAFETY: a list that is not null ends with an entry whose index is 0, and is freed after its last use.
     unsafe {
         let list = libc::if_nameindex();

@@ -20,6 +20,8 @@ use crate::socket_table::{SocketTable, find_attribute, list_interface_indexes, r
 pub const UNCAPTURED_DNS_PORT: u16 = 54;
 /// The helper's server that stands for systemd-resolved's stub.
 pub const UNCAPTURED_STUB: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::new(127, 119, 101, 54), UNCAPTURED_DNS_PORT);
+/// While a device exists, each connector has a UDP socket here, which it never reads.
+const CONNECTOR_MARKER: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::new(127, 119, 101, 54), 30_565);
 const RESOLVED_STUB: Ipv4Addr = Ipv4Addr::new(127, 0, 0, 53);
 /// Unlike `if_nametoindex`, a test of this path does not make the kernel look for a module.
 const DEVICE_PATH: &str = "/proc/sys/net/ipv4/conf/weir0";
@@ -54,6 +56,20 @@ pub fn bind_outside_device(socket: SockRef<'_>, address: IpAddr) -> io::Result<(
     socket.bind_device_by_index_v4(NonZeroU32::new(index))
 }
 
+/// Whether a connector runs beside the device. It may ask any name server for a service's name.
+pub fn has_local_connector() -> bool {
+    let address = CONNECTOR_MARKER.into();
+    let find_marker = || SocketTable::open().ok()?.find_udp_socket(address, address).ok()?;
+    find_marker().is_some_and(|it| it.local == address)
+}
+
+/// Several connectors can share the address, as both processes of an upgrade do.
+fn bind_connector_marker() -> Option<Socket> {
+    let socket =
+        Path::new(DEVICE_PATH).exists().then(|| Socket::new(socket2::Domain::IPV4, Type::DGRAM, None))?.ok()?;
+    socket.set_reuse_address(true).and_then(|()| socket.bind(&CONNECTOR_MARKER.into())).ok().map(|()| socket)
+}
+
 /// Starts a thread that applies [`bind_outside_device`] to this process's connected sockets after each change of the routes,
 /// since a device may start to capture their peers. It ends with the process.
 pub fn keep_sockets_outside_device() -> io::Result<()> {
@@ -68,9 +84,11 @@ pub fn keep_sockets_outside_device() -> io::Result<()> {
     if status != 0 {
         return Err(io::Error::last_os_error());
     }
+    let mut marker = bind_connector_marker();
     let follow_routes = move || loop {
         // An overflow is an error, and a change too.
         let _ = netlink.read(&mut [0; 1]);
+        marker = marker.take().or_else(bind_connector_marker);
         // The second pass finds the sockets whose handshake was pending in the first.
         for delay in [Duration::ZERO, SECOND_PASS_DELAY] {
             if Path::new(DEVICE_PATH).exists() {

@@ -52,6 +52,11 @@ fn list_reverse_zones(subnet: IpNet) -> impl Iterator<Item = String> {
         IpNet::V4(_) => (subnet.prefix_len() / 8 * 8).clamp(8, 16),
         IpNet::V6(_) => (subnet.prefix_len() / 4 * 4).clamp(8, 48),
     };
+    list_zones_with_length(subnet, prefix_length)
+}
+
+/// `prefix_length` is that of each zone, and ends at a label.
+pub fn list_zones_with_length(subnet: IpNet, prefix_length: u8) -> impl Iterator<Item = String> {
     let zones = IpNet::new_assert(subnet.addr(), prefix_length.min(subnet.prefix_len())).trunc().subnets(prefix_length);
     zones.into_iter().flatten().map(move |zone| {
         let (labels, suffix) = match zone.addr() {

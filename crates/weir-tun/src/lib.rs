@@ -6,6 +6,7 @@
 #![cfg(target_os = "linux")]
 
 mod address_book;
+mod bpf;
 mod bypass;
 mod capture;
 mod connections;

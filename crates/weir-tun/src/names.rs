@@ -48,6 +48,19 @@ impl CapturedNames {
         self.patterns.contains(name) || list_ancestors(name).any(covers_name)
     }
 
+    /// Returns each pattern without its `*.`.
+    pub fn list_pattern_domains(&self) -> impl Iterator<Item = &str> {
+        self.patterns.iter().map(|pattern| pattern.trim_start_matches("*."))
+    }
+
+    /// Returns the domains that hold the reverse names of the subnets, and no others.
+    pub fn list_exact_reverse_zones(&self) -> impl Iterator<Item = String> {
+        self.subnets.iter().flat_map(|&subnet| {
+            let label_bits = if subnet.addr().is_ipv4() { 8 } else { 4 };
+            crate::capture::list_zones_with_length(subnet, subnet.prefix_len().next_multiple_of(label_bits))
+        })
+    }
+
     /// Returns a name without a dot. systemd-resolved sends such a name to no link's domain.
     pub fn find_single_label(&self) -> Option<&String> {
         self.patterns.iter().find(|pattern| !pattern.contains('.'))

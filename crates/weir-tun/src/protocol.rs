@@ -47,6 +47,9 @@ pub struct Capture {
     /// How often the client has not run for so long that a firewall may have forgotten its connections.
     #[serde(default)]
     pub stall_count: u64,
+    /// Their names are never captured. A client of release 0.3.0 sends none, and its own queries would not pass the filter.
+    #[serde(default)]
+    pub infrastructure_hosts: Option<BTreeSet<String>>,
 }
 
 /// From the helper: at the start, and after each change.

@@ -5,55 +5,20 @@
 
 use std::{
     io,
-    os::fd::{AsRawFd, BorrowedFd, FromRawFd, OwnedFd, RawFd},
+    os::fd::{AsRawFd, BorrowedFd, RawFd},
 };
+
+use crate::bpf::{Instruction, load_program, opcode::*};
 
 /// The bytes that a marked packet lacks.
 pub const MARK_SIZE: usize = 1;
 
-const BPF_PROG_LOAD: libc::c_long = 5;
 const BPF_PROG_TYPE_SOCKET_FILTER: u32 = 1;
 const GET_SOCKET_COOKIE: i32 = 46;
 const GET_SOCKET_UID: i32 = 47;
 
-/// Opcodes of RFC 9669. A jump's offset counts the instructions that it skips, and its comparison has 32 bits.
-const MOVE_REGISTER: u8 = 0xbf;
-const ADD: u8 = 0x07;
-const SHIFT_RIGHT: u8 = 0x77;
-const LOAD_WORD: u8 = 0x61;
-/// From the packet of register 6, into register 0.
-const LOAD_PACKET_BYTE: u8 = 0x30;
-const JUMP: u8 = 0x05;
-const JUMP_IF_EQUAL: u8 = 0x16;
-const JUMP_IF_EQUAL_64: u8 = 0x15;
-const CALL: u8 = 0x85;
-const EXIT: u8 = 0x95;
-
-/// `struct bpf_insn`.
-#[repr(C)]
-struct Instruction {
-    opcode: u8,
-    registers: u8,
-    offset: i16,
-    immediate: i32,
-}
-
-/// The start of `union bpf_attr` for `BPF_PROG_LOAD`.
-#[repr(C)]
-struct LoadAttributes {
-    program_type: u32,
-    instruction_count: u32,
-    instructions: u64,
-    license: u64,
-}
-
 /// Returns a program that passes TCP, whose addresses name its socket, and the packets of root and `user_id` whole.
 fn assemble_program(user_id: u32) -> [Instruction; 19] {
-    let encode = |(opcode, destination, source, offset, immediate): (u8, u8, u8, i16, i32)| {
-        let registers =
-            if cfg!(target_endian = "little") { source << 4 | destination } else { destination << 4 | source };
-        Instruction { opcode, registers, offset, immediate }
-    };
     [
         (MOVE_REGISTER, 6, 1, 0, 0),
         // Register 7 holds the result, and starts as `__sk_buff.len`.
@@ -78,25 +43,12 @@ fn assemble_program(user_id: u32) -> [Instruction; 19] {
         (MOVE_REGISTER, 0, 7, 0, 0),
         (EXIT, 0, 0, 0, 0),
     ]
-    .map(encode)
+    .map(Instruction::new)
 }
 
 /// Marks every packet but TCP that neither root nor `user_id` has sent. It needs `CAP_BPF`.
 pub fn attach_filter(device: BorrowedFd<'_>, user_id: u32) -> io::Result<()> {
-    let program = assemble_program(user_id);
-    let attributes = LoadAttributes {
-        program_type: BPF_PROG_TYPE_SOCKET_FILTER,
-        instruction_count: program.len() as u32,
-        instructions: program.as_ptr() as u64,
-        license: c"MIT".as_ptr() as u64,
-    };
-    // SAFETY: `attributes` and what it points to outlive the call, which returns a new descriptor or -1.
-    let descriptor = unsafe {
-        match libc::syscall(libc::SYS_bpf, BPF_PROG_LOAD, &raw const attributes, size_of::<LoadAttributes>()) {
-            -1 => return Err(io::Error::last_os_error()),
-            descriptor => OwnedFd::from_raw_fd(descriptor as RawFd),
-        }
-    };
+    let descriptor = load_program(BPF_PROG_TYPE_SOCKET_FILTER, &assemble_program(user_id))?;
     set_filter(device, descriptor.as_raw_fd())
 }
 

@@ -380,6 +380,7 @@ impl DeviceContext {
         loop {
             select_patterns(&mut capture, &client.get_directory(), &client.get_groups(), self.pool);
             let hosts = Arc::new(list_infrastructure_hosts(&client, controllers, &self.router));
+            capture.infrastructure_hosts = Some(BTreeSet::clone(&hosts));
             is_lookup_due |= std::mem::replace(&mut *self.bypass.infrastructure_hosts.lock(), hosts.clone()) != hosts;
             if !capture.subnets.is_empty() && is_lookup_due {
                 let current = network.borrow_and_update().get_location();

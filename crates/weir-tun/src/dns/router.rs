@@ -14,7 +14,7 @@ use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use simple_dns::{RCODE, TYPE};
 use tokio::{
-    net::{TcpStream, UdpSocket},
+    net::{TcpSocket, UdpSocket},
     sync::{Semaphore, oneshot},
     time::{Instant, timeout, timeout_at},
 };
@@ -35,6 +35,9 @@ pub const CLIENT_SERVER: Ipv4Addr = Ipv4Addr::new(127, 119, 101, 54);
 /// Each stands for the server of `/etc/resolv.conf` with the same index, so the resolver keeps its own order and timeouts.
 pub const LOOPBACK_SERVERS: [Ipv4Addr; 3] =
     [Ipv4Addr::new(127, 119, 101, 53), Ipv4Addr::new(127, 119, 101, 55), Ipv4Addr::new(127, 119, 101, 56)];
+/// The helper's filter passes the queries of a socket with this `SO_PRIORITY`. It needs no privilege, and has the default
+/// band of `pfifo_fast`.
+pub const UNFILTERED_PRIORITY: u32 = 4;
 /// Below the 5 s after which a stub resolver turns to its next server.
 const FORWARD_TIMEOUT: Duration = Duration::from_secs(4);
 /// The longest `timeout` of `/etc/resolv.conf`.
@@ -230,13 +233,21 @@ async fn query_scope(servers: &[SocketAddr], request: &[u8], is_udp: bool) -> Op
     last_reply
 }
 
+/// A sandbox that lacks the option has no filter either.
+fn exempt_from_query_filter(socket: socket2::SockRef<'_>) {
+    let _ = socket.set_priority(UNFILTERED_PRIORITY);
+}
+
 async fn forward_request(resolver: SocketAddr, request: &[u8], is_udp: bool) -> io::Result<Vec<u8>> {
     if !is_udp {
-        let mut socket = TcpStream::connect(resolver).await?;
+        let socket = if resolver.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        exempt_from_query_filter((&socket).into());
+        let mut socket = socket.connect(resolver).await?;
         write_message(&mut socket, request).await?;
         return read_message(&mut socket).await;
     }
     let socket = UdpSocket::bind(if resolver.is_ipv4() { "0.0.0.0:0" } else { "[::]:0" }).await?;
+    exempt_from_query_filter((&socket).into());
     socket.connect(resolver).await?;
     socket.send(request).await?;
     loop {

@@ -2,6 +2,7 @@
 
 mod cleanup;
 mod program;
+mod query_filter;
 mod reconciler;
 pub mod resolved;
 pub mod resolver;

@@ -12,10 +12,12 @@ use std::{
 };
 
 use futures_util::{TryStreamExt, future::OptionFuture};
+use parking_lot::Mutex;
 use tokio::{io::AsyncWrite, net::UnixStream, sync::watch, time::sleep};
 
 use super::{
     cleanup::abort_broadcast_connections,
+    query_filter::QueryFilter,
     resolved::ResolvedState,
     resolver::{ResolverMonitor, ResolverState},
     routes::{RouteMonitor, RouteRequest, RouteTable},
@@ -54,6 +56,8 @@ struct Reconciler<'a> {
     /// The computer's name servers, once they have been read.
     resolvers: watch::Sender<Option<Vec<SocketAddr>>>,
     report: watch::Sender<Report>,
+    /// `None` if the kernel or a container does not allow it.
+    query_filter: Option<Mutex<QueryFilter>>,
 }
 
 /// Applies the client's captures to each state of the network, until the client ends.
@@ -61,7 +65,10 @@ pub async fn follow_client(mut socket: UnixStream, router: &Router, state: Netwo
     let ((reader, mut writer), monitor) = (socket.split(), RouteMonitor::open()?);
     let (pool, (capture, resolvers)) = (state.pool, Default::default());
     let report = watch::Sender::new(Report { state, ..Report::default() });
-    let reconciler = Reconciler { pool, router, capture, resolvers, report };
+    let query_filter =
+        QueryFilter::load().inspect_err(|error| tracing::warn!(event = "tun_query_filter_unavailable", %error));
+    let reconciler =
+        Reconciler { pool, router, capture, resolvers, report, query_filter: query_filter.ok().map(Mutex::new) };
     let receive_captures = protocol::receive_messages::<Capture>(reader).try_for_each(async |capture| {
         router.names.write().clone_from(&capture.names);
         let stall_count = capture.stall_count;
@@ -109,6 +116,8 @@ impl Reconciler<'_> {
         let (mut table, mut request, mut broadcast_addresses) = (None, RouteRequest::default(), BTreeSet::new());
         loop {
             let mut has_failed = false;
+            // `follow_resolver` repeats and reports a failure.
+            let _ = self.query_filter.as_ref().map(|filter| filter.lock().attach_to_links());
             let inputs = (captures.borrow_and_update().clone(), resolvers.borrow_and_update().clone());
             if let (Some(Capture { subnets, excluded_addresses, flows, .. }), Some(servers)) = inputs {
                 let has_ipv6 = request.has_ipv6 || subnets.iter().any(|subnet| subnet.addr().is_ipv6());
@@ -167,14 +176,22 @@ impl Reconciler<'_> {
             let capture = captures.borrow_and_update().clone();
             let (servers, upstreams) = resolver.get_upstreams(capture.as_ref());
             update_value(&self.resolvers, |it| *it = Some(servers.clone()));
-            update_value(&self.report, |it| (it.state.resolvers, it.state.upstreams) = (servers, upstreams));
+            update_value(&self.report, |it| (it.state.resolvers, it.state.upstreams) = (servers.clone(), upstreams));
             self.router.set_resolvers(&self.report.borrow().state);
             let (mut interval, location) = (POLL_INTERVAL, self.report.borrow().state.get_location());
             if let Some(capture) = &capture {
-                let mut result = resolver.route_domains(server, capture).await;
+                let request =
+                    self.query_filter.as_ref().and_then(|_| resolver.create_filter_request(capture, &servers));
+                let has_filter = request.is_some();
+                let mut result = resolver.route_domains(server, capture, has_filter).await;
+                if let Some(mut filter) = self.query_filter.as_ref().map(Mutex::lock) {
+                    // After a failure, `weir login` has no other server that could answer for the provider's name.
+                    let request = request.filter(|_| result.is_ok()).unwrap_or_default();
+                    result = result.and(filter.set_request(request)).and(filter.attach_to_links());
+                }
                 // systemd-resolved keeps what the device has forwarded, although that depends on these.
                 let upstreams = self.report.borrow().state.upstreams.clone();
-                let inputs = Some((capture.names.clone(), upstreams, location.clone()));
+                let inputs = Some((capture.names.clone(), upstreams, location.clone(), has_filter));
                 if matches!(resolver.resolved, Some(Ok(_))) && inputs != cached_inputs {
                     result = result.and(ResolvedState::flush_caches().await.map(|()| cached_inputs = inputs));
                 }
@@ -185,7 +202,9 @@ impl Reconciler<'_> {
                 update_value(&self.report, |it| it.resolver_result = Some(result));
             }
             let has_new_names = |new: &Option<Capture>| {
-                new.as_ref().map(|it| (&it.names, &it.domains)) != capture.as_ref().map(|it| (&it.names, &it.domains))
+                let [new, old] =
+                    [new, &capture].map(|it| it.as_ref().map(|it| (&it.names, &it.domains, &it.infrastructure_hosts)));
+                new != old
             };
             tokio::select! {
                 Some(()) = OptionFuture::from(monitor.as_ref().map(ResolverMonitor::wait_for_change)) => {}

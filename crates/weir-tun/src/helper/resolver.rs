@@ -12,8 +12,10 @@ use std::{
 
 use rustix::fs::inotify::{self, CreateFlags, WatchFlags};
 use tokio::io::{Interest, unix::AsyncFd};
+use weir_transport::tun_bypass::has_local_connector;
 
 use super::{
+    query_filter::{FilterRequest, may_forward_locally},
     resolved::{RESOLVED_DIRECTORY, RESOLVED_STUB, ResolvedState},
     shared_file::{WriterPolicy, edit_file, read_text},
 };
@@ -106,8 +108,29 @@ impl ResolverState {
         (servers, Upstreams { search_domains: self.search_domains.clone(), scopes, looping_server })
     }
 
-    /// Sends the names of `capture` to the helper.
-    pub async fn route_domains(&self, device_server: IpAddr, capture: &Capture) -> io::Result<()> {
+    /// Returns `None` if the filter would refuse a query that the computer needs, or could not read one. `servers` are
+    /// those of [`Self::get_upstreams`].
+    pub fn create_filter_request(&self, capture: &Capture, servers: &[SocketAddr]) -> Option<FilterRequest> {
+        let (resolved, all_servers) = (self.get_resolved(), servers.iter().copied().collect());
+        // systemd-resolved sends a listed name to the device.
+        let mut servers = servers.iter().filter(|server| resolved.is_none() || server.ip() != RESOLVED_STUB);
+        if resolved.is_some_and(|it| it.has_secured_scope)
+            || servers.any(|&server| may_forward_locally(server))
+            || has_local_connector()
+        {
+            return None;
+        }
+        let (names, search_domains) = (capture.names.clone(), self.search_domains.clone());
+        Some(FilterRequest {
+            names,
+            search_domains,
+            servers: all_servers,
+            infrastructure_hosts: capture.infrastructure_hosts.clone()?,
+        })
+    }
+
+    /// Sends the names of `capture` to the helper. With `has_filter`, no query for one leaves by another link.
+    pub async fn route_domains(&self, device_server: IpAddr, capture: &Capture, has_filter: bool) -> io::Result<()> {
         // Another program serves the stub's address if systemd-resolved has never run.
         let has_resolved = self.resolved.is_some() || Path::new(RESOLVED_DIRECTORY).exists();
         let edit_result = match !has_resolved || self.needs_edits(Some(capture)) {
@@ -115,7 +138,11 @@ impl ResolverState {
             false => restore_resolver().await,
         };
         match &self.resolved {
-            Some(Ok(resolved)) => resolved.configure_link(device_server, capture, &self.search_domains).await?,
+            Some(Ok(resolved)) => {
+                resolved
+                    .configure_link(device_server, capture, &self.search_domains, has_filter, self.has_resolve_module)
+                    .await?
+            }
             Some(Err(error)) => return Err(io::Error::other(error.to_string())),
             None if has_resolved && !self.needs_edits(Some(capture)) => {
                 return Err(io::Error::other(format!("{RESOLV_CONF} names systemd-resolved, which is not running")));
@@ -130,7 +157,7 @@ impl ResolverState {
                  /etc/nsswitch.conf"
             )));
         }
-        match self.find_conflict(Some(capture)).filter(|_| self.has_resolve_module) {
+        match self.find_conflict(Some(capture)).filter(|_| self.has_resolve_module && !has_filter) {
             Some(domain) => Err(io::Error::other(format!(
                 "systemd-resolved asks another link for services' names in {domain}; remove that domain from the link, \
                  or `resolve` from /etc/nsswitch.conf"

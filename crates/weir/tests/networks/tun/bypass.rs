@@ -8,7 +8,7 @@ use std::{
 use super::{names::is_synthetic, *};
 
 /// Adds the controller `second.plant.example`, which the wildcard of `SERVICES` covers.
-fn add_covered_controller(deployment: &Deployment, client: &HostedNode) {
+pub(super) fn add_covered_controller(deployment: &Deployment, client: &HostedNode) {
     let path = deployment.get_topology_path();
     let controllers = "controllers = ['controller.example:443', 'second.plant.example:443']\n";
     fs::write(&path, controllers.to_owned() + &fs::read_to_string(&path).unwrap()).unwrap();

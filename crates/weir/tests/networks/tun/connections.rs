@@ -438,7 +438,7 @@ fn install_starts_a_protected_copy_and_uninstall_removes_it() {
     assert!(run_command(&["tun", "install", "--pool", "100.99.0.0/20"]).contains("65534"));
     client.wait_for_metric("weir_client_tun_active", 1.0);
     assert!(resolve_name(&client, "app.corp.example").unwrap().to_string().starts_with("100.99."));
-    assert!(!client.host.run(|| fs::read_to_string("/run/log").unwrap()).contains("tun_filter_unavailable"));
+    assert!(!client.host.run(|| fs::read_to_string("/run/log").unwrap()).contains("filter_unavailable"));
     let list_files =
         || read_output(client.host.command("find").args(["/etc/systemd/system", "/usr/local", "-type", "f"]));
     assert_eq!(list_files(), "/etc/systemd/system/weir-tun.service\n/usr/local/libexec/weir-tun\n");

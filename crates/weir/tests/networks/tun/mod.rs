@@ -7,6 +7,7 @@ mod flows;
 mod measurements;
 mod names;
 mod programs;
+mod query_filter;
 mod resolvers;
 mod routes;
 

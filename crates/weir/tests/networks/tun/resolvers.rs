@@ -264,7 +264,7 @@ mod known_issues {
         assert!(resolve_name(&other, "www.example").is_some(), "the other namespace resolves no name");
     }
 
-    /// See `journal/bugs/laptop-6.md`.
+    /// A name server on loopback turns the query filter off. See `journal/bugs/laptop-6.md`.
     #[test]
     #[should_panic(expected = "another link has answered")]
     fn program_that_asks_systemd_resolved_itself_gets_the_device_despite_a_closer_domain() {
@@ -279,7 +279,7 @@ mod known_issues {
         assert!(!output.contains("192.0.2.80"), "another link has answered");
     }
 
-    /// c-ares uses every server of the file. See `journal/bugs/laptop-7.md`.
+    /// c-ares uses every server of the file, and one on loopback turns the query filter off. See `journal/bugs/laptop-7.md`.
     #[test]
     #[should_panic(expected = "the file's own server has answered")]
     fn resolver_with_more_than_three_servers_gets_no_answer_while_the_client_is_stopped() {
