@@ -1,6 +1,6 @@
 # clients-5: a UDP source port passes to another technician
 
-Status: fixed, except for the flows of the last second before a power loss, or of a time with a full or stalled disk
+Status: fixed, except for the flows of the last second before a power loss, or of a time with a full or stalled disk, and for [a service that has used up the ports](clients-28.md)
 
 **Found by** a model tester. One technician's program used the fixed port 5004 and ended while the service still streamed to it. Seven seconds later another's used the same port, and 50 of its 100 datagrams were the first one's.
 
@@ -14,7 +14,7 @@ Status: fixed, except for the flows of the last second before a power loss, or o
 | Hold the port towards every address | Two technicians could not use RTSP's usual port with different cameras |
 | Take a held port after eight attempts, and keep the last 65,536 holds | The first fix. It leaked above 94 flows a second to one server (28,232 ports in 300 s), and above 109 in all |
 | Refuse a flow when all ports are held | By itself, it limits one DNS server to those 94 flows a second |
-| **A client reuses its own held ports once they are scarce, and is refused otherwise** | Chosen. 40,000 flows of 400 clients to one server hold under 6,000 ports. No hold ends early |
+| **A client reuses its own held ports once they are scarce, and is refused otherwise** | Chosen. 40,000 flows of 400 clients to one server hold under 6,000 ports. Only [a burst by each of many clients](clients-28.md) still uses them up |
 
 **A restart.** The first fix kept the table only in memory. Now each flow is appended to the present minute's file before its first datagram, and again in each minute in which it is open. The next process holds what the last six files name. Only the chosen option was built.
 

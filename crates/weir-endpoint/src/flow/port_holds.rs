@@ -1,6 +1,7 @@
 //! Keeps the source port of a flow that has ended from other clients, since its service may still send to that port.
 //!
-//! No hold ends early. Where ports or entries become scarce, a client reuses those that it holds, and is otherwise refused.
+//! Where ports or entries become scarce, a client reuses those that it holds. Only if one service has used up the ports does a
+//! hold end early, and never that of a flow which has carried more than a few requests and their replies.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -26,6 +27,30 @@ const MAX_HOLD_COUNT: usize = 128 << 10;
 const MAX_PEER_HOLD_COUNT: usize = 4096;
 /// Of the held ports that one flow tries. A flow to another address may have bound one.
 const MAX_REUSE_ATTEMPTS: usize = 8;
+const MAX_SPARE_ATTEMPTS: usize = 256;
+
+/// A flow with more replies, or with more replies than requests, is a session whose service may go on sending.
+const MAX_EXCHANGE_REPLY_COUNT: u64 = 4;
+/// After this time, an ended flow's unanswered request is unlikely to get a reply.
+const LATE_REPLY_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The datagrams of a flow, towards its service and from it.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct DatagramCounts {
+    pub request_count: u64,
+    pub reply_count: u64,
+}
+
+impl DatagramCounts {
+    /// Returns the time after the flow's end from which its port may relieve a shortage.
+    fn get_spare_delay(self) -> Duration {
+        match self.reply_count {
+            count if count > self.request_count.min(MAX_EXCHANGE_REPLY_COUNT) => HOLD_TIME,
+            count if count < self.request_count => LATE_REPLY_TIMEOUT,
+            _ => Duration::ZERO,
+        }
+    }
+}
 
 /// The local port, and the service's address.
 type HoldKey = (u16, SocketAddr);
@@ -36,6 +61,8 @@ pub type HoldTable = Vec<(HoldKey, Name, u32)>;
 struct Hold {
     client: Name,
     ends_at: Instant,
+    /// From then on, another client may have the port if it finds no other.
+    spare_at: Instant,
     /// The latest file that this process has written it to.
     saved_period: Option<u64>,
 }
@@ -48,7 +75,8 @@ struct HoldIndex {
     keys_by_end: BTreeSet<(Instant, HoldKey)>,
     /// For each client, the address, the end and the port of each hold.
     client_holds: BTreeMap<Name, BTreeSet<(SocketAddr, Option<Instant>, u16)>>,
-    peer_counts: BTreeMap<SocketAddr, usize>,
+    /// For each address, the `spare_at` and the port of each hold.
+    peer_holds: BTreeMap<SocketAddr, BTreeSet<(Instant, u16)>>,
 }
 
 impl HoldIndex {
@@ -56,18 +84,18 @@ impl HoldIndex {
         self.remove_hold(key);
         self.keys_by_end.insert((hold.ends_at, key));
         self.client_holds.entry(hold.client.clone()).or_default().insert((peer, Some(hold.ends_at), port));
-        *self.peer_counts.entry(peer).or_default() += 1;
+        self.peer_holds.entry(peer).or_default().insert((hold.spare_at, port));
         self.holds.insert(key, hold);
     }
 
     fn remove_hold(&mut self, key @ (port, peer): HoldKey) -> Option<Hold> {
         let hold = self.holds.remove(&key)?;
         self.keys_by_end.remove(&(hold.ends_at, key));
-        let (client_holds, peer_count) = (self.client_holds.get_mut(&hold.client)?, self.peer_counts.get_mut(&peer)?);
+        let (client_holds, peer_holds) = (self.client_holds.get_mut(&hold.client)?, self.peer_holds.get_mut(&peer)?);
         client_holds.remove(&(peer, Some(hold.ends_at), port));
-        *peer_count -= 1;
-        if *peer_count == 0 {
-            self.peer_counts.remove(&peer);
+        peer_holds.remove(&(hold.spare_at, port));
+        if peer_holds.is_empty() {
+            self.peer_holds.remove(&peer);
         }
         if client_holds.is_empty() {
             self.client_holds.remove(&hold.client);
@@ -103,8 +131,11 @@ impl PortHolds {
         index
     }
 
+    /// What its flow has carried is unknown. A service that uses up the ports has short flows, and must not be refused for
+    /// `HOLD_TIME` after a restart.
     fn restore_hold(&self, key: HoldKey, client: Name, duration: Duration) {
-        self.lock_index().insert_hold(key, Hold { client, ends_at: Instant::now() + duration, saved_period: None });
+        let now = Instant::now();
+        self.lock_index().insert_hold(key, Hold { client, ends_at: now + duration, spare_at: now, saved_period: None });
     }
 
     fn save_flow(&self, (port, peer): HoldKey, client: &Name) {
@@ -129,17 +160,18 @@ impl PortHolds {
 
     pub fn record_flow(&self, addresses: Addresses, client: Name) {
         let (key, mut index, period) = ((addresses.local.port(), addresses.peer), self.lock_index(), get_period());
-        if index.remove_hold(key).is_none_or(|hold| hold.saved_period != Some(period)) {
+        if index.remove_hold(key).is_none_or(|hold| hold.saved_period != Some(period) || hold.client != client) {
             self.save_flow(key, &client);
         }
         index.open_flows.insert(key, (client, period));
     }
 
     /// Must precede the close of the flow's socket.
-    pub fn hold_port(&self, addresses: Addresses, client: Name) {
+    pub fn hold_port(&self, addresses: Addresses, client: Name, counts: DatagramCounts) {
         let (key, mut index) = ((addresses.local.port(), addresses.peer), self.lock_index());
         let saved_period = index.open_flows.remove(&key).map(|(_, period)| period);
-        index.insert_hold(key, Hold { client, ends_at: Instant::now() + HOLD_TIME, saved_period });
+        let [ends_at, spare_at] = [HOLD_TIME, counts.get_spare_delay()].map(|delay| Instant::now() + delay);
+        index.insert_hold(key, Hold { client, ends_at, spare_at, saved_period });
     }
 
     /// Returns the ports that a flow of `client` tries before that of `addresses`, from the longest unused.
@@ -148,11 +180,18 @@ impl PortHolds {
         if index.holds.get(&(local.port(), peer)).is_some_and(|hold| hold.client == *client) {
             return Vec::new();
         }
-        let is_crowded = index.peer_counts.get(&peer).is_some_and(|&count| count >= MAX_PEER_HOLD_COUNT);
+        let is_crowded = index.peer_holds.get(&peer).is_some_and(|holds| holds.len() >= MAX_PEER_HOLD_COUNT);
         let holds = index.client_holds.get(client);
         let holds = holds.filter(|_| is_crowded || Self::exceeds_share(&index, client, MAX_HOLD_COUNT / 2));
         let holds = holds.into_iter().flat_map(|it| it.range((peer, None, 0)..)).take_while(|it| it.0 == peer);
         holds.take(MAX_REUSE_ATTEMPTS).map(|&(.., port)| port).collect()
+    }
+
+    /// Returns the held ports that a flow to `peer` may take if it finds no other, from the longest unused.
+    pub fn list_spare_ports(&self, peer: SocketAddr) -> Vec<u16> {
+        let (index, now) = (self.lock_index(), Instant::now());
+        let holds = index.peer_holds.get(&peer).into_iter().flatten().take_while(|&&(spare_at, _)| spare_at <= now);
+        holds.take(MAX_SPARE_ATTEMPTS).map(|&(_, port)| port).collect()
     }
 
     fn exceeds_share(index: &HoldIndex, client: &Name, min_total_count: usize) -> bool {
@@ -199,13 +238,13 @@ mod tests {
     async fn hold_excludes_only_other_clients_of_the_same_service_until_it_ends() {
         let (holds, [alice, bob]) = (PortHolds::default(), ["alice", "bob"].map(|it| it.parse::<Name>().unwrap()));
         let is_held = |peer_port, client| !holds.check_port(create_addresses(5004, peer_port), client).unwrap();
-        holds.hold_port(create_addresses(5004, 1), alice.clone());
+        holds.hold_port(create_addresses(5004, 1), alice.clone(), DatagramCounts::default());
         tokio::time::advance(HOLD_TIME - Duration::from_secs(1)).await;
         assert_eq!([is_held(1, &bob), is_held(1, &alice), is_held(2, &bob)], [true, false, false]);
         tokio::time::advance(Duration::from_secs(1)).await;
         assert!(!is_held(1, &bob));
         let index = holds.lock_index();
-        assert!(index.keys_by_end.is_empty() && index.client_holds.is_empty() && index.peer_counts.is_empty());
+        assert!(index.keys_by_end.is_empty() && index.client_holds.is_empty() && index.peer_holds.is_empty());
     }
 
     #[tokio::test(start_paused = true)]
@@ -213,10 +252,12 @@ mod tests {
         let [alice, bob] = ["alice", "bob"].map(|it| it.parse::<Name>().unwrap());
         for flow_rate in [100, 250, 1000] {
             let (holds, addresses) = (PortHolds::default(), create_addresses(5004, u16::MAX));
-            holds.hold_port(addresses, alice.clone());
+            holds.hold_port(addresses, alice.clone(), DatagramCounts::default());
             for second in 1..HOLD_TIME.as_secs() as u16 {
                 let flows = (0..flow_rate).map(|port| create_addresses(port, second));
-                flows.filter(|&it| holds.check_port(it, &bob).is_ok()).for_each(|it| holds.hold_port(it, bob.clone()));
+                flows
+                    .filter(|&it| holds.check_port(it, &bob).is_ok())
+                    .for_each(|it| holds.hold_port(it, bob.clone(), DatagramCounts::default()));
                 tokio::time::advance(Duration::from_secs(1)).await;
             }
             assert!(!holds.check_port(addresses, &bob).unwrap_or(false), "flow_rate = {flow_rate}");
@@ -227,6 +268,17 @@ mod tests {
         }
     }
 
+    #[tokio::test(start_paused = true)]
+    async fn only_the_port_of_a_short_exchange_becomes_spare() {
+        let (holds, alice) = (PortHolds::default(), "alice".parse::<Name>().unwrap());
+        for (port, request_count, reply_count) in [(1, 2, 2), (2, 900, 0), (3, 1, 2), (4, 900, 5)] {
+            holds.hold_port(create_addresses(port, 53), alice.clone(), DatagramCounts { request_count, reply_count });
+        }
+        assert_eq!(holds.list_spare_ports(create_addresses(0, 53).peer), [1]);
+        tokio::time::advance(HOLD_TIME - Duration::from_secs(1)).await;
+        assert_eq!(holds.list_spare_ports(create_addresses(0, 53).peer), [1, 2]);
+    }
+
     #[tokio::test]
     async fn next_process_holds_the_ports_of_open_and_ended_flows() {
         let [alice, bob] = ["alice", "bob"].map(|it| it.parse::<Name>().unwrap());
@@ -234,7 +286,7 @@ mod tests {
         let start_process = || Some(Arc::<PortHolds>::default()).inspect(|it| it.open_files(directory.path()).unwrap());
         let holds = start_process().unwrap();
         [1, 2, 3].into_iter().for_each(|port| holds.record_flow(create_addresses(port, 53), alice.clone()));
-        holds.hold_port(create_addresses(2, 53), alice.clone());
+        holds.hold_port(create_addresses(2, 53), alice.clone(), DatagramCounts::default());
         let wait_for_holds = async |expected: [bool; 4]| {
             for _ in 0..600 {
                 let next = start_process().unwrap();

@@ -18,6 +18,7 @@ use super::{
     FlowAdapter, FlowEvent, FlowSocket, PortHolds,
     address_review::{AddressCheck, AddressReview, FallbackTrial},
     framing::decode_frame,
+    port_holds::DatagramCounts,
     queue::SendQueue,
 };
 use crate::{events::Addresses, pump::ApplicationSocket};
@@ -26,7 +27,9 @@ use crate::{events::Addresses, pump::ApplicationSocket};
 const FIRST_USER_PORT: u16 = 1024;
 /// One flow's turn, after which others are served.
 const MAX_RECEIVE_COUNT: usize = 64;
-/// If other clients hold this many ports in a row, the flow is refused.
+/// If other clients hold this many ports in a row, a flow takes a spare one.
+const SPARE_PORT_ATTEMPT: usize = 24;
+/// Without any, it is refused after this many.
 const MAX_PORT_ATTEMPTS: usize = 128;
 
 thread_local! {
@@ -56,13 +59,20 @@ pub fn open_service_socket(
         let socket = connect_socket(peer, port, stream_count)?;
         io::Result::Ok((Addresses { local: socket.local_addr()?, peer: socket.peer_addr()? }, socket))
     };
+    let connect_from = |port| connect(Some(port)).ok().filter(|(addresses, _)| addresses.local.port() == port);
     let first = connect(source_port)?;
-    let reused_ports = port_holds.list_reused_ports(first.0, client);
-    let reused =
-        reused_ports.into_iter().filter_map(|port| connect(Some(port)).ok().filter(|it| it.0.local.port() == port));
-    for candidate in reused.chain([first]).map(Ok).chain((0..MAX_PORT_ATTEMPTS).map(|_| connect(None))) {
+    let reused = port_holds.list_reused_ports(first.0, client).into_iter().filter_map(connect_from);
+    let candidates = reused.chain([first]).map(Ok).chain((0..MAX_PORT_ATTEMPTS).map(|_| connect(None)));
+    for (attempt, candidate) in candidates.enumerate() {
         let (addresses, socket) = candidate?;
-        if port_holds.check_port(addresses, client)? {
+        let selected = match port_holds.check_port(addresses, client)? {
+            true => Some((addresses, socket)),
+            false if attempt == SPARE_PORT_ATTEMPT => {
+                port_holds.list_spare_ports(addresses.peer).into_iter().find_map(connect_from)
+            }
+            false => None,
+        };
+        if let Some((_, socket)) = selected {
             let (adapter, addresses) = create_adapter(socket, origin.clone())?;
             return Ok(ApplicationSocket::Adapter(Box::new(adapter), Some(addresses)));
         }
@@ -100,11 +110,12 @@ struct ServiceSocket {
     addresses: Addresses,
     origin: FlowOrigin,
     review: AddressReview,
+    counts: DatagramCounts,
 }
 
 impl Drop for ServiceSocket {
     fn drop(&mut self) {
-        self.origin.port_holds.hold_port(self.addresses, self.origin.client.clone());
+        self.origin.port_holds.hold_port(self.addresses, self.origin.client.clone(), self.counts);
     }
 }
 
@@ -129,12 +140,15 @@ impl ServiceSocket {
         });
         origin.port_holds.record_flow(addresses, origin.client.clone());
         let review = AddressReview::new(std::mem::take(&mut origin.trials));
-        Self { socket, frames: frames.boxed(), addresses, origin, review }
+        Self { socket, frames: frames.boxed(), addresses, origin, review, counts: DatagramCounts::default() }
     }
 
     fn queue_frame(&mut self, frame: Vec<u8>, queue: &mut SendQueue) {
         match decode_frame(&frame) {
-            FlowEvent::Datagram(_) => self.review.record_reply(),
+            FlowEvent::Datagram(_) => {
+                self.review.record_reply();
+                self.counts.reply_count += 1;
+            }
             FlowEvent::Unreachable => self.review.record_error(),
         }
         queue.push_frame(Instant::now(), frame);
@@ -150,6 +164,7 @@ impl FlowSocket for ServiceSocket {
     fn deliver_event(&mut self, event: FlowEvent<'_>, queue: &mut SendQueue) {
         let FlowEvent::Datagram(data) = event else { return };
         self.review.record_datagram();
+        self.counts.request_count += 1;
         if let Some(frame) = SockRef::from(&*self.socket).send(data).err().and_then(encode_error) {
             self.queue_frame(frame, queue);
         }
@@ -177,6 +192,8 @@ impl FlowSocket for ServiceSocket {
 pub(super) mod tests {
     use super::*;
 
+    const SESSION_COUNTS: DatagramCounts = DatagramCounts { request_count: 1, reply_count: 100 };
+
     pub fn create_origin() -> FlowOrigin {
         let check_address: AddressCheck =
             Arc::new(|_, _| Box::pin(std::future::ready(crate::flow::AddressStatus::Current)));
@@ -188,7 +205,11 @@ pub(super) mod tests {
         let (origin, service) = (create_origin(), std::net::UdpSocket::bind("127.0.0.1:0").unwrap());
         let peer = service.local_addr().unwrap();
         for port in (0..=u16::MAX).step_by(16) {
-            origin.port_holds.hold_port(Addresses { local: (peer.ip(), port).into(), peer }, "other".parse().unwrap());
+            origin.port_holds.hold_port(
+                Addresses { local: (peer.ip(), port).into(), peer },
+                "other".parse().unwrap(),
+                SESSION_COUNTS,
+            );
         }
         for _ in 0..200 {
             let port = open_service_socket(peer, None, 0, &origin).unwrap().get_addresses().unwrap().local.port();
@@ -211,12 +232,26 @@ pub(super) mod tests {
     }
 
     #[tokio::test]
-    async fn flow_is_refused_if_other_clients_hold_every_port() {
+    async fn flow_takes_only_a_spare_port_if_other_clients_hold_every_port() {
         let (origin, peer) = (create_origin(), SocketAddr::from(([127, 0, 0, 1], 9)));
         for port in 0..=u16::MAX {
-            origin.port_holds.hold_port(Addresses { local: (peer.ip(), port).into(), peer }, "other".parse().unwrap());
+            origin.port_holds.hold_port(
+                Addresses { local: (peer.ip(), port).into(), peer },
+                "other".parse().unwrap(),
+                SESSION_COUNTS,
+            );
         }
         assert!(open_service_socket(peer, None, 0, &origin).is_err_and(|it| it.kind() == io::ErrorKind::OutOfMemory));
+        let (spare_ports, counts) = (20_000..20_100, DatagramCounts { request_count: 1, reply_count: 1 });
+        for port in spare_ports.clone() {
+            origin.port_holds.hold_port(
+                Addresses { local: (peer.ip(), port).into(), peer },
+                "other".parse().unwrap(),
+                counts,
+            );
+        }
+        let port = open_service_socket(peer, None, 0, &origin).unwrap().get_addresses().unwrap().local.port();
+        assert!(spare_ports.contains(&port), "port = {port}");
     }
 
     #[tokio::test]
