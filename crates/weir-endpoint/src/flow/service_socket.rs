@@ -86,7 +86,9 @@ fn connect_socket(peer: SocketAddr, source_port: Option<u16>, stream_count: usiz
         return Err(io::Error::new(io::ErrorKind::OutOfMemory, "the last descriptors are kept for links"));
     }
     // With the peer's own port, a socket on the peer's host would be connected to itself.
-    if let Some(port) = source_port.filter(|&port| port >= FIRST_USER_PORT && port != peer.port()) {
+    if let Some(port) =
+        source_port.filter(|&port| port >= FIRST_USER_PORT && (port != peer.port() || is_foreign_address(peer)))
+    {
         let any: IpAddr = if peer.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
         let _ = socket.bind(&SocketAddr::new(any, port).into());
     }
@@ -95,6 +97,12 @@ fn connect_socket(peer: SocketAddr, source_port: Option<u16>, stream_count: usiz
     socket.connect(&peer.into())?;
     socket.set_nonblocking(true)?;
     Ok(socket.into())
+}
+
+/// Only an address of this host can be bound.
+fn is_foreign_address(mut address: SocketAddr) -> bool {
+    address.set_port(0);
+    std::net::UdpSocket::bind(address).is_err_and(|error| error.kind() == io::ErrorKind::AddrNotAvailable)
 }
 
 /// `socket` must be connected and non-blocking.
@@ -111,6 +119,8 @@ struct ServiceSocket {
     origin: FlowOrigin,
     review: AddressReview,
     counts: DatagramCounts,
+    /// A connected socket keeps its source address, although the host has got another.
+    has_lost_source: bool,
 }
 
 impl Drop for ServiceSocket {
@@ -140,7 +150,15 @@ impl ServiceSocket {
         });
         origin.port_holds.record_flow(addresses, origin.client.clone());
         let review = AddressReview::new(std::mem::take(&mut origin.trials));
-        Self { socket, frames: frames.boxed(), addresses, origin, review, counts: DatagramCounts::default() }
+        Self {
+            socket,
+            frames: frames.boxed(),
+            addresses,
+            origin,
+            review,
+            counts: DatagramCounts::default(),
+            has_lost_source: false,
+        }
     }
 
     fn queue_frame(&mut self, frame: Vec<u8>, queue: &mut SendQueue) {
@@ -165,9 +183,11 @@ impl FlowSocket for ServiceSocket {
         let FlowEvent::Datagram(data) = event else { return };
         self.review.record_datagram();
         self.counts.request_count += 1;
-        if let Some(frame) = SockRef::from(&*self.socket).send(data).err().and_then(encode_error) {
-            self.queue_frame(frame, queue);
+        let Err(error) = SockRef::from(&*self.socket).send(data) else { return };
+        if !matches!(error.kind(), io::ErrorKind::WouldBlock | io::ErrorKind::ConnectionRefused) {
+            self.has_lost_source = is_foreign_address(self.addresses.local);
         }
+        encode_error(error).into_iter().for_each(|frame| self.queue_frame(frame, queue));
     }
 
     fn receive_events(&mut self, context: &mut Context<'_>, queue: &mut SendQueue) {
@@ -179,7 +199,10 @@ impl FlowSocket for ServiceSocket {
     }
 
     fn poll_outdated(&mut self, context: &mut Context<'_>) -> bool {
-        self.review.poll_outdated(context, |has_failed| (self.origin.check_address)(self.addresses.peer, has_failed))
+        self.has_lost_source
+            || self
+                .review
+                .poll_outdated(context, |has_failed| (self.origin.check_address)(self.addresses.peer, has_failed))
     }
 
     #[cfg(target_os = "linux")]

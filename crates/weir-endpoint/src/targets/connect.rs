@@ -104,9 +104,21 @@ impl TargetDialer {
         policy: Option<AddressPolicy>,
         purpose: Purpose<'_>,
     ) -> Result<ServiceSocket, ConnectError> {
+        self.connect_with_preference(target, policy, purpose, None).await
+    }
+
+    /// Like [`Self::connect`], but `stream_address` is tried first if `target` still has it.
+    pub async fn connect_with_preference(
+        &self,
+        target: &TargetAddress,
+        policy: Option<AddressPolicy>,
+        purpose: Purpose<'_>,
+        stream_address: Option<IpAddr>,
+    ) -> Result<ServiceSocket, ConnectError> {
         let connect = async {
-            let socket =
-                race_addresses(self.resolve_target(target, policy).await?, purpose, &self.port_shortages).await?;
+            let mut addresses = self.resolve_target(target, policy).await?;
+            addresses.sort_by_key(|address| Some(address.ip()) != stream_address);
+            let socket = race_addresses(addresses, purpose, &self.port_shortages).await?;
             *self.preferred_address.lock() = Some(socket.address.ip());
             Ok(socket)
         };
@@ -122,9 +134,10 @@ impl TargetDialer {
         source_port: Option<u16>,
         stream_count: usize,
         (origin, failures): (&FlowOrigin, &FlowFailures),
+        stream_address: Option<IpAddr>,
     ) -> Result<ApplicationSocket, ConnectError> {
         let addresses = self.resolve_target(target, policy).await?;
-        let socket = failures.open_first_address(addresses, |address, trials| {
+        let socket = failures.open_first_address(addresses, stream_address, |address, trials| {
             open_service_socket(address, source_port, stream_count, &FlowOrigin { trials, ..origin.clone() })
         })?;
         origin.port_holds.wait_for_write().await;

@@ -1,7 +1,6 @@
 //! Selects among a name's addresses for UDP, which has no handshake to race.
 
 use std::{
-    cmp::Reverse,
     collections::HashMap,
     io,
     net::{IpAddr, SocketAddr},
@@ -24,7 +23,6 @@ const BACKOFF_RESET_INTERVAL: Duration = Duration::from_secs(120);
 /// No flow ends in favor of an address that has failed within this time.
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_FAILURE_COUNT: usize = 4096;
-const MAX_STREAM_ADDRESS_COUNT: usize = 16_384;
 
 struct Refusal {
     refused_at: Instant,
@@ -51,19 +49,9 @@ pub struct FlowFailures {
     /// When each address last refused a new flow, or had no route.
     failure_times: Mutex<HashMap<SocketAddr, Instant>>,
     refusals: Mutex<HashMap<SocketAddr, Refusal>>,
-    /// When a TCP stream last connected to each address of a name.
-    stream_times: Mutex<HashMap<IpAddr, Instant>>,
 }
 
 impl FlowFailures {
-    pub fn record_stream(&self, address: IpAddr) {
-        let mut stream_times = self.stream_times.lock();
-        if stream_times.len() >= MAX_STREAM_ADDRESS_COUNT {
-            stream_times.clear();
-        }
-        stream_times.insert(address, Instant::now());
-    }
-
     fn record_failure(&self, address: SocketAddr) {
         let mut failures = self.failure_times.lock();
         if failures.len() >= MAX_FAILURE_COUNT {
@@ -96,14 +84,15 @@ impl FlowFailures {
 
     /// Calls `open_socket` for each of `addresses` until it succeeds, with the trials of the addresses that it avoids.
     ///
-    /// The latest refusal is last, and the latest stream's address first, since RTSP, SIP and mosh use the addresses of
+    /// The latest refusal is last, and `stream_address` first, since RTSP, SIP and mosh use the addresses of
     /// their TCP connection. Otherwise IPv4 precedes IPv6, since far more servers listen on it alone.
     pub fn open_first_address<T>(
         &self,
         mut addresses: Vec<SocketAddr>,
+        stream_address: Option<IpAddr>,
         open_socket: impl Fn(SocketAddr, Vec<Arc<FallbackTrial>>) -> io::Result<T>,
     ) -> io::Result<T> {
-        addresses.sort_by_cached_key(|it| (Reverse(self.stream_times.lock().get(&it.ip()).copied()), it.is_ipv6()));
+        addresses.sort_by_key(|it| (Some(it.ip()) != stream_address, it.is_ipv6()));
         loop {
             let mut refusals = self.refusals.lock();
             let find_refusal = |address| refusals.get(address).filter(|it| it.is_active()).map(|it| it.refused_at);
@@ -152,7 +141,9 @@ mod tests {
     fn open_flow(failures: &FlowFailures) -> (usize, Vec<Arc<FallbackTrial>>) {
         let addresses = create_addresses();
         let find_index = |address| addresses.iter().position(|&it| it == address).unwrap();
-        failures.open_first_address(addresses.into(), |address, trials| Ok((find_index(address), trials))).unwrap()
+        failures
+            .open_first_address(addresses.into(), None, |address, trials| Ok((find_index(address), trials)))
+            .unwrap()
     }
 
     #[tokio::test(start_paused = true)]
@@ -212,7 +203,7 @@ mod tests {
             if address.is_ipv6() { Ok(trials.len()) } else { Err(io::ErrorKind::NetworkUnreachable.into()) }
         };
         for _ in 0..2 {
-            assert_eq!(failures.open_first_address(create_addresses().into(), open_socket).unwrap(), 0);
+            assert_eq!(failures.open_first_address(create_addresses().into(), None, open_socket).unwrap(), 0);
         }
     }
 }

@@ -8,6 +8,7 @@ mod networks;
 mod port_shortages;
 mod records;
 mod requested_names;
+mod stream_addresses;
 mod system_resolver;
 
 use std::{
@@ -96,6 +97,7 @@ pub(crate) struct Targets {
     port_shortages: Arc<PortShortages>,
     pub port_holds: Arc<PortHolds>,
     flow_failures: Arc<FlowFailures>,
+    stream_addresses: stream_addresses::StreamAddresses,
     /// The services that have been reported as having no target.
     unconfigured_services: Mutex<BTreeSet<Name>>,
     /// For probes.
@@ -156,6 +158,7 @@ impl Targets {
             port_shortages,
             port_holds: Arc::default(),
             flow_failures: Arc::default(),
+            stream_addresses: Default::default(),
             unconfigured_services,
             runtime,
         })
@@ -225,14 +228,17 @@ impl Targets {
     /// Records that the stream `key` is connected to `address`.
     pub fn watch_address(&self, now: Instant, session: &mut ConnectorSession, key: StreamKey, address: SocketAddr) {
         let Some(report) = session.engine().describe_stream(now, key) else { return };
-        let is_target = self.table.read().services.get(&report.service).is_some_and(|it| it.address.is_some());
-        if report
-            .destination
-            .as_ref()
-            .is_none_or(|it| it.protocol == Protocol::Tcp && (is_target || it.get_address().is_none()))
+        let (table, destination) = (self.table.read(), report.destination.as_ref());
+        let service = table.services.get(&report.service);
+        let is_target = service.is_some_and(|it| it.address.is_some());
+        if destination.is_none_or(|it| it.protocol == Protocol::Tcp && (is_target || it.get_address().is_none()))
+            && let Some(target) =
+                service.and_then(|it| it.entry.select_address(&report.service, it.address.as_ref(), destination))
+            && let Some(client) = report.peer.clone()
         {
-            self.flow_failures.record_stream(address.ip());
+            self.stream_addresses.record_stream(client, target.host, address.ip());
         }
+        drop(table);
         session.watch_resolved_address(now, key, DialedAddress { address, is_target });
     }
 
@@ -271,12 +277,16 @@ impl Targets {
         let is_own_name = destination.is_none_or(|it| it.to_service_name().as_ref() == Some(service));
         let address = address.ok_or(if is_own_name { Reason::ServiceNotConfigured } else { Reason::UnknownService })?;
         let (stream_count, addresses) = (self.connector.count_open_streams(), AttemptAddresses::default());
+        let stream_address =
+            stream.peer.clone().and_then(|it| self.stream_addresses.find_address(it, address.host.clone()));
         if let Some(source_port) = destination.filter(|it| it.protocol == Protocol::Udp).map(|it| it.source_port) {
             let origin = self.create_flow_origin(stream).ok_or(Reason::UnknownService)?;
             let failures = self.flow_failures.clone();
             let open_flow = async move {
                 Ok(Attachment::new(
-                    dialer.open_flow(&address, policy, source_port, stream_count, (&origin, &failures)).await?,
+                    dialer
+                        .open_flow(&address, policy, source_port, stream_count, (&origin, &failures), stream_address)
+                        .await?,
                     owner,
                 ))
             };
@@ -285,7 +295,8 @@ impl Targets {
         let shared_addresses = addresses.clone();
         let future = Box::pin(async move {
             let purpose = Purpose::Stream(stream_count, &shared_addresses);
-            let ServiceSocket { socket, address, error } = dialer.connect(&address, policy, purpose).await?;
+            let ServiceSocket { socket, address, error } =
+                dialer.connect_with_preference(&address, policy, purpose, stream_address).await?;
             let socket = ApplicationSocket::with_peer_address(socket, Some(address));
             Ok(Attachment { socket_error: error, ..Attachment::new(socket, owner) })
         });

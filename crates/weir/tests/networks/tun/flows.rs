@@ -412,6 +412,54 @@ fn flow_takes_the_address_of_the_last_stream_to_its_name() {
 }
 
 #[test]
+fn flow_and_second_stream_ignore_the_streams_of_other_clients_and_names() {
+    require_lab!();
+    let (deployment, client) = start_site();
+    let (site, other) = (&deployment.connector.host, deployment.start_client("other"));
+    add_site_hosts(&deployment, &[("dual.plant.example", "10.20.0.1"), ("dual.plant.example", "10.20.0.2")]);
+    let connect =
+        |client: &HostedNode, host, port| client.host.run(|| connect_socks(SOCKS_ADDRESS, host, port)).unwrap();
+    let listeners = ["10.20.0.1:80", "10.20.0.2:81"].map(|address| site.run(|| TcpListener::bind(address).unwrap()));
+    let logs = ["10.20.0.1:81", "10.20.0.2:81"].map(|address| start_echo(site, address));
+    let _stream = connect(&client, "dual.plant.example", 80);
+    let _other_streams = [connect(&other, "dual.plant.example", 81), connect(&client, "a.plant.example", 81)];
+    Application::associate(&client, "dual.plant.example", 81).assert_echo(b"media");
+    assert_eq!(logs.map(|log| log.try_recv().is_ok()), [true, false]);
+    let _listener = site.run(|| TcpListener::bind("10.20.0.2:80").unwrap());
+    let _second_stream = connect(&client, "dual.plant.example", 80);
+    listeners[0].set_nonblocking(true).unwrap();
+    listeners[0].accept().unwrap();
+    wait_until("the second stream reaches the first host", || listeners[0].accept().is_ok());
+}
+
+#[test]
+fn flow_to_another_host_keeps_the_services_own_port_and_follows_a_new_source_address() {
+    require_lab!();
+    let (deployment, client) = start_site();
+    let (site, server) = (&deployment.connector.host, deployment.lab.add_host("server").unwrap());
+    let run_script = |host: &Host, script: &str| read_output(host.command("sh").args(["-ec", script]));
+    run_script(&server, &format!("ip link add lan type veth peer name lan netns {}", deployment.connector.pid));
+    run_script(&server, "ip link set lan up; ip address add 10.20.9.9/24 dev lan");
+    run_script(site, "ip link set lan up; ip address add 10.20.9.1/24 dev lan");
+    site.set_firewall(weir_lab::Firewall::Open).unwrap();
+    add_services(
+        &deployment,
+        "[[service]]\nname = 'sip'\nsite = 'site'\nhosts = ['10.20.9.9']\nports = ['5060/udp']\n",
+    );
+    client.read_json(&["status"]);
+    let (log, mut application) =
+        (start_echo(&server, "10.20.9.9:5060"), Application::associate(&client, "10.20.9.9", 5060));
+    let socket = client.host.run(|| UdpSocket::bind("0.0.0.0:5060").unwrap());
+    socket.connect(application.socket.peer_addr().unwrap()).unwrap();
+    application.socket = socket;
+    application.assert_echo(b"register");
+    assert_eq!(log.try_iter().last().unwrap().0.to_string(), "10.20.9.1:5060");
+    run_script(site, "ip address flush dev lan; ip address add 10.20.9.2/24 dev lan");
+    application.assert_echo(b"invite");
+    assert_eq!(log.try_iter().last().unwrap().0.ip().to_string(), "10.20.9.2");
+}
+
+#[test]
 fn flows_return_from_a_silent_address_once_the_server_has_restarted() {
     require_lab!();
     let (deployment, client) = start_site();
@@ -588,6 +636,28 @@ fn forward_accepts_the_users_own_sockets() {
 
 mod known_issues {
     use super::*;
+
+    /// See `journal/bugs/clients-22.md`.
+    #[test]
+    #[should_panic(expected = "the second stream has reached another host")]
+    fn second_stream_stays_with_a_host_that_the_next_dns_answer_lacks() {
+        assert!(!weir_lab::should_skip_test(), "skipped, as if the second stream has reached another host");
+        let (deployment, client) = start_site();
+        let site = &deployment.connector.host;
+        let listener = site.run(|| TcpListener::bind("0.0.0.0:80").unwrap());
+        let open_stream = || {
+            let stream = client.host.run(|| connect_socks(SOCKS_ADDRESS, "a.plant.example", 80)).unwrap();
+            (listener.accept().unwrap().0, stream)
+        };
+        let first = open_stream();
+        let replace_address = |text: String| text.replace("10.20.0.2 a.plant.example", "10.20.0.1 a.plant.example");
+        site.run(|| fs::write("/etc/hosts", replace_address(fs::read_to_string("/etc/hosts")?))).unwrap();
+        for _ in 0..60 {
+            let addresses = [&first.0, &open_stream().0].map(|it| it.local_addr().unwrap());
+            assert_eq!(addresses[0], addresses[1], "the second stream has reached another host");
+            thread::sleep(Duration::from_millis(500));
+        }
+    }
 
     /// See `journal/bugs/udp-owner.md`.
     #[test]
