@@ -3,7 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use sqlx::{AnyConnection, Row};
-use weir_directory::access::{AccessBatch, UnixMilliseconds};
+use weir_directory::{
+    UnixSeconds,
+    access::{AccessBatch, UnixMilliseconds},
+};
 
 use super::AccessRow;
 use crate::{
@@ -55,8 +58,8 @@ struct History {
     gap_indexes: BTreeMap<(u64, u64), usize>,
     /// The rows of `access_repetitions`, as a process and a sequence number.
     repetitions: BTreeSet<(u64, u64)>,
-    /// A restoration may have lost the processes before the first.
-    is_restored: bool,
+    /// When the controller's database was last found to be behind, or 0.
+    restored_at: UnixSeconds,
 }
 
 impl History {
@@ -106,7 +109,7 @@ impl History {
                     self.add_gap(Some(start), unconfirmed_end.max(start), "connector_crashed");
                 }
                 Some(previous) if previous.has_handed_over(source) || previous.complete_until >= end => {}
-                previous if is_reported || (previous.is_none() && self.is_restored) => {
+                previous if is_reported || self.may_lack_process_before(source, previous) => {
                     let end = if is_first { end } else { unconfirmed_end };
                     self.add_gap(previous.map(|it| it.complete_until), end, "entries_lost")
                 }
@@ -123,6 +126,16 @@ impl History {
         if start.is_none_or(|start| start < end) {
             self.add_gap(start, end, "not_delivered");
         }
+    }
+
+    /// Returns whether a restoration may have lost a process between `previous` and `source`. Version 0.3.0 does not tell.
+    fn may_lack_process_before(&self, source: &Source, previous: Option<&Source>) -> bool {
+        let has_lost_start = match previous {
+            Some(_) => (self.gap_indexes.range((source.process, 0)..=(source.process, u64::MAX)))
+                .any(|(_, index)| self.gaps[*index].start <= source.started_at),
+            None => self.gaps.iter().any(|gap| gap.start <= source.started_at),
+        };
+        has_lost_start || previous.map_or(source.started_at, |it| it.complete_until) / 1000 <= self.restored_at
     }
 
     /// Adds the parts of the time until `end` in which the connector was enrolled. Without `start`, it begins with the
@@ -212,10 +225,7 @@ impl Histories {
             history.gaps.push(gap);
         }
         for history in histories.values_mut() {
-            history.is_restored = history.sources.first().is_some_and(|first| {
-                first.started_at / 1000 <= snapshot.marks.restored_at
-                    || history.gaps.iter().any(|gap| gap.start <= first.started_at)
-            });
+            history.restored_at = snapshot.marks.restored_at;
             history.extend_unrepeated_gaps();
             history.add_uncovered_periods(now);
             history.gaps.sort_by_key(|gap| gap.end);

@@ -24,13 +24,15 @@ const MAX_CLOCK_OFFSET_MS: u64 = 5000;
 /// A device has at most this many errors, whatever it reports.
 const ERROR_TOPIC_COUNT: u32 = 16;
 
-/// An end replaces an opening, and nothing replaces an end.
+/// An end or a later repetition replaces an opening, and nothing replaces an end. A repetition names the process that has
+/// taken the stream over.
 const UPSERT_RECORDS: [&str; 2] = [
     "access_records (session_token, stream_index, session_id, user_name, device, service, destination, connector, \
      process, started_at, duration_ms, outcome, reason, uploaded_bytes, downloaded_bytes)",
     "(session_token, stream_index) DO UPDATE SET duration_ms = excluded.duration_ms, outcome = excluded.outcome, \
-     reason = excluded.reason, uploaded_bytes = excluded.uploaded_bytes, downloaded_bytes = excluded.downloaded_bytes \
-     WHERE access_records.outcome = 'open' AND access_records.connector = excluded.connector",
+     reason = excluded.reason, uploaded_bytes = excluded.uploaded_bytes, downloaded_bytes = excluded.downloaded_bytes, \
+     process = excluded.process WHERE access_records.outcome = 'open' AND access_records.connector = excluded.connector \
+     AND (excluded.outcome <> 'open' OR excluded.duration_ms > access_records.duration_ms)",
 ];
 const UPSERT_REPORTS: [&str; 2] = [
     "client_reports (user_name, device, topic, site, recorded_at, report)",

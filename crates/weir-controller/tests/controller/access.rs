@@ -485,3 +485,44 @@ async fn gap_before_a_process_ends_at_its_start_and_not_at_an_unconfirmed_stop()
         assert!(outcomes.iter().any(|outcome| outcome.starts_with("gap")), "{has_predecessor}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restoration_leaves_a_gap_after_a_stopped_process_of_version_0_3_0() {
+    for (is_log_restored, first_sequence) in [(false, 0), (true, 0), (false, 5)] {
+        let mut network = Network::start().await;
+        let mut relay = network.add_node("relay-0").await;
+        let mut process = Process::start(&network).await;
+        if is_log_restored {
+            crate::merge::restore_and_recover(&mut network, &mut relay, None).await;
+        }
+        process.send_batch(&AccessBatch { is_final: true, ..process.create_batch(0, Vec::new()) }).await.unwrap();
+        process.started_at_ms += 1_800_000;
+        let coverage = Some(Coverage::Since(process.started_at_ms));
+        process
+            .send_batch(&AccessBatch { coverage, ..process.create_batch(first_sequence, Vec::new()) })
+            .await
+            .unwrap();
+        let expected = &["gap entries_lost"][..usize::from(is_log_restored || first_sequence > 0)];
+        assert_eq!(list_outcomes(&network, "--since 50m --until 40m").await, expected, "{is_log_restored}");
+    }
+}
+
+/// The record lacks the first process's final batch, so it does not show the handover.
+#[tokio::test(flavor = "multi_thread")]
+async fn repeated_opening_moves_a_stream_to_the_process_that_has_taken_it_over() {
+    let database = PostgreSql::start(reserve_address());
+    for url in [None, Some(database.get_url())] {
+        let network = Network::start_with(1, |config| config.database = url).await;
+        let process = Process::start(&network).await;
+        let first = process.create_batch(0, vec![process.create_stream(1, "ada", "ssh", false)]);
+        let mut opening = first.entries[0].clone();
+        let AccessEvent::Stream(access) = &mut opening.event else { unreachable!() };
+        (access.age_ms, opening.recorded_at) = (1_800_000, opening.recorded_at + 1_800_000);
+        let (successor, complete_until) = (opening.recorded_at * 1000, (get_unix_seconds() + 60) * 1000);
+        let second = AccessBatch { process: successor, complete_until, ..process.create_batch(0, vec![opening]) };
+        for batch in [&first, &second, &first] {
+            process.send_batch(batch).await.unwrap();
+        }
+        assert_eq!(list_outcomes(&network, "--since 1m").await, ["end_unrecorded null"]);
+    }
+}
