@@ -66,7 +66,7 @@ impl EnrollmentQueue {
         version: Option<Name>,
     ) -> Result<Grant, Error> {
         let is_enrollment = !matches!(request, CredentialRequest::Renewal(..));
-        let (mut credential, snapshot) = self.submit_request(controller, request, version).await?;
+        let (mut credential, snapshot) = self.submit_request(controller, request, version.clone()).await?;
         let (name, role) = (&credential.name, credential.role);
         if is_enrollment {
             tracing::info!(event = "enrolled", %name, %role);
@@ -74,8 +74,9 @@ impl EnrollmentQueue {
         } else {
             tracing::debug!(event = "renewed", %name);
         }
-        if role == Role::Client && credential.generation > controller.poll_contacts.get_replicated_version() {
-            credential.expires_at = credential.expires_at.min(credential.issued_at + PROVISIONAL_LIFETIME.as_secs());
+        if limit_provisional_lifetime(controller, &mut credential) {
+            save_contacts(&controller.database, &Contacts::from([create_contact(&credential, version, &snapshot)]))
+                .await?;
         }
         // Other roles poll. A client can ask only the relays in its cache, which may be lost or outdated.
         let is_behind = (is_enrollment || role == Role::Client) && held_version < snapshot.directory.version();
@@ -139,15 +140,17 @@ impl EnrollmentQueue {
         let issue_all = |transaction: &mut Transaction<'_>| {
             Ok(batch.iter().map(|waiter| transaction.issue_credential(&waiter.request)).collect::<Vec<_>>())
         };
-        let (results, snapshot) = controller.write(CONTROLLER_ACTOR, WriteMode::Enrollment, issue_all).await?;
+        let (mut results, snapshot) = controller.write(CONTROLLER_ACTOR, WriteMode::Enrollment, issue_all).await?;
         let mut contacts = Contacts::new();
+        // Without a polling relay the wait for one is known to fail, and this saves each request a write of its own.
+        let is_provisional = !controller.poll_contacts.has_polling_relay();
         for (waiter, credential) in
-            batch.iter().zip(&results).filter_map(|(it, result)| Some((it, result.as_ref().ok()?)))
+            batch.iter().zip(&mut results).filter_map(|(it, result)| Some((it, result.as_mut().ok()?)))
         {
-            let &Credential { generation, issued_at: received_at, expires_at, .. } = credential;
-            let (version, key_index) = (waiter.version.clone(), snapshot.authority.chain().newest_index());
-            contacts
-                .insert((credential.name.clone(), generation), Contact { received_at, version, key_index, expires_at });
+            if is_provisional {
+                limit_provisional_lifetime(controller, credential);
+            }
+            contacts.extend([create_contact(credential, waiter.version.clone(), &snapshot)]);
         }
         save_contacts(&controller.database, &contacts).await?;
         for (waiter, result) in batch.into_iter().zip(results) {
@@ -155,6 +158,24 @@ impl EnrollmentQueue {
         }
         Ok(())
     }
+}
+
+/// Shortens the credential of a client whose enrollment no relay holds, and returns whether its expiry has changed.
+fn limit_provisional_lifetime(controller: &Controller, credential: &mut Credential) -> bool {
+    let limit = credential.issued_at + PROVISIONAL_LIFETIME.as_secs();
+    let is_shortened = credential.role == Role::Client
+        && credential.generation > controller.poll_contacts.get_replicated_version()
+        && credential.expires_at > limit;
+    if is_shortened {
+        credential.expires_at = limit;
+    }
+    is_shortened
+}
+
+fn create_contact(credential: &Credential, version: Option<Name>, snapshot: &Snapshot) -> ((Name, u64), Contact) {
+    let &Credential { generation, issued_at: received_at, expires_at, .. } = credential;
+    let key_index = snapshot.authority.chain().newest_index();
+    ((credential.name.clone(), generation), Contact { received_at, version, key_index, expires_at })
 }
 
 impl Transaction<'_> {

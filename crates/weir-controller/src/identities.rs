@@ -183,7 +183,12 @@ impl Inventory {
         let summarize_device = |device: &Device| {
             let contact = self.contacts.get(&(name.clone(), device.generation));
             let expires_at = contact.map_or(device.expires_at, |contact| contact.expires_at);
+            let key_index = device.keys.map(|_| contact.map_or(device.key_index, |contact| contact.key_index));
+            // An admin cannot renew a credential of a retired key, unless version 0.1.0 has retired it.
+            let (oldest_index, import) = (self.snapshot.authority.oldest_key_index, &self.snapshot.marks.import);
+            let is_retired = key_index.is_some_and(|it| it < oldest_index) && import.exempt_key_index != oldest_index;
             let state = match expires_at {
+                _ if is_retired && account.kind == Kind::Admin => IdentityState::Expired,
                 _ if device.keys.is_none() && device.token_hash.is_none() => IdentityState::Unknown,
                 // A directory or version 0.1.0 has recorded no expiry.
                 0 => IdentityState::Enrolled,
@@ -195,8 +200,13 @@ impl Inventory {
                 enrolled_at: Some(device.generation / 1000).filter(|time| *time > 0),
                 last_contact_at: contact.map(|contact| contact.received_at),
                 version: contact.and_then(|contact| contact.version.clone()),
-                key_index: device.keys.map(|_| contact.map_or(device.key_index, |contact| contact.key_index)),
-                ..create_summary(device.name.clone(), state, expires_at)
+                key_index,
+                // The time of the retirement is not recorded.
+                ..create_summary(
+                    device.name.clone(),
+                    state,
+                    if state == IdentityState::Expired && expires_at > self.now { 0 } else { expires_at },
+                )
             }
         };
         let mut devices: Vec<_> = account.devices.iter().map(summarize_device).collect();

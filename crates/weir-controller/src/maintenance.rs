@@ -57,6 +57,7 @@ impl Maintenance {
         tokio::join!(
             self.follow_database(),
             controller.share_relay_copies(),
+            controller.share_unwritable_copies(),
             controller.exchange_node_time(),
             async { match controller.database.terminate_stalled_sessions().await {} },
             repeat_after_changes(&controller, save_files),

@@ -18,7 +18,7 @@ const RETURN_TIMEOUT: Duration = Duration::from_secs(3);
 /// The same for a node that has got an immediate answer, which is followed by no delay.
 const FOLLOW_UP_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long a write waits for relays that poll and do not save it.
-const SAVE_TIMEOUT: Duration = Duration::from_secs(3);
+pub(crate) const SAVE_TIMEOUT: Duration = Duration::from_secs(3);
 /// How many relays get each entry of the log at once.
 const WITNESS_COUNT: usize = 3;
 
@@ -110,6 +110,10 @@ impl PollContacts {
             .filter(|(_, contact)| contact.is_polling())
             .map(|(name, _)| name.clone())
             .collect()
+    }
+
+    pub fn has_polling_relay(&self) -> bool {
+        self.contacts.borrow().values().any(|contact| contact.copy.is_some() && contact.is_polling())
     }
 
     pub fn record_outdated_node(&self, name: &Name) {

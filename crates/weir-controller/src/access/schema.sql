@@ -95,3 +95,10 @@ CREATE TABLE IF NOT EXISTS node_time (
     id BIGINT NOT NULL PRIMARY KEY,
     unix_seconds BIGINT NOT NULL
 );
+
+-- The relays that cannot write their copy of the log, for the replicas that they do not poll. Only PostgreSQL has rows.
+CREATE TABLE IF NOT EXISTS unwritable_copies (
+    name TEXT NOT NULL PRIMARY KEY,
+    -- In Unix seconds, by the database's clock.
+    seen_at BIGINT NOT NULL
+);

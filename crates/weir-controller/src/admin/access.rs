@@ -84,7 +84,9 @@ impl AccessArgs {
 
 pub(super) fn parse_time(text: &str) -> Result<UnixMilliseconds, String> {
     let time = parse_timestamp(text).or_else(|| {
-        humantime::parse_duration(text).ok().map(|age| SystemTime::now().checked_sub(age).unwrap_or(UNIX_EPOCH))
+        // `humantime` takes 0 as an age, although it more likely means the epoch.
+        let age = humantime::parse_duration(text).ok().filter(|_| text.contains(char::is_alphabetic));
+        age.map(|age| SystemTime::now().checked_sub(age).unwrap_or(UNIX_EPOCH))
     });
     let time = time.ok_or("expected an age such as 2h or 30days, or in UTC 2027-01-09 or 2027-01-09T14:30:00Z")?;
     Ok(time.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64)
@@ -231,7 +233,7 @@ mod tests {
         }
         let age = crate::access::get_unix_milliseconds().abs_diff(parse_time("2h").unwrap());
         assert!(age.abs_diff(7_200_000) < 600_000 && parse_time("1000years") == Ok(0));
-        for text in ["", "yesterday", "2027", "09/01/2027", "2027-02-30", "2027-01-09T14:30:00+02:00"] {
+        for text in ["", "0", "yesterday", "2027", "09/01/2027", "2027-02-30", "2027-01-09T14:30:00+02:00"] {
             assert!(parse_time(text).is_err(), "{text}");
         }
     }

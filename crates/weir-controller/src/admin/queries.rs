@@ -87,7 +87,7 @@ impl Controller {
         }
         let sources = self.list_untrusted_copies().await.iter_sources().cloned().collect();
         problems.insert("changes signed by a retired key, see `weir admin recover`".into(), sources);
-        problems.insert("relays that cannot save the log".into(), self.poll_contacts.list_unwritable_copies());
+        problems.insert("relays that cannot save the log".into(), self.load_unwritable_copies().await);
         let blocked_token = self.get_snapshot().marks.removals.blocked_token.clone();
         problems.insert(
             "SCIM removals blocked, see `weir admin allow-removals`".into(),

@@ -76,3 +76,34 @@ async fn relays_that_poll_another_replica_count_towards_the_quorum() {
     credential.save(&network.get_path("admin")).unwrap();
     assert!(revoke_beside_polls(&network, "ada", &mut relays[..2]).await);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn replica_that_no_relay_polls_confirms_a_command_and_lists_an_unwritable_copy() {
+    let database = PostgreSql::start(reserve_address());
+    let mut network = Network::start_with(2, |config| config.database = Some(database.get_url())).await;
+    let mut relays = add_relays(&network).await;
+    // As above, each relay reaches only the replica in its identity.
+    let topology = std::fs::read_to_string(network.get_path("network.toml")).unwrap();
+    network.apply_topology(&format!("controllers = ['{}']\n{topology}", reserve_address())).await.unwrap();
+    std::fs::create_dir(network.get_path("relay-2/control-log")).unwrap();
+    for relay in &mut relays {
+        relay.synchronize_directory().await;
+        relay.identity.controllers = vec![network.addresses[1].to_string()];
+        relay.send_report().await;
+    }
+    // It forgets the polls above.
+    network.stop_replica(0).await;
+    network.start_replica(0).await;
+    let mut credential = AdminCredential::load(&network.get_path("admin")).unwrap();
+    credential.controllers = vec![network.addresses[0].to_string()];
+    credential.save(&network.get_path("admin")).unwrap();
+    network.run_admin("list").await.unwrap();
+    assert!(revoke_beside_polls(&network, "ada", &mut relays[..2]).await);
+
+    let is_listed = async || {
+        relays[2].poll_directory(Duration::from_millis(50)).await.unwrap();
+        let problems = network.query_admin("status").await["problems"].take();
+        problems["relays that cannot save the log"] == json!(["relay-2"])
+    };
+    wait_until("the other replica lists the relay", is_listed).await;
+}

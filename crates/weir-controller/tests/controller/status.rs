@@ -168,3 +168,23 @@ async fn report_from_the_future_shows_neither_a_working_node_nor_a_session() {
     assert_eq!(list_fields(&network.query_admin("nodes").await, "health").last().unwrap(), "unreported");
     assert_eq!(network.query_admin("sessions").await, json!([]));
 }
+
+#[tokio::test]
+async fn list_shows_a_provisional_expiry_and_an_admin_of_a_retired_key() {
+    let network = Network::start().await;
+    let (ada, mut relay) = (network.add_node("ada").await, network.add_node("relay-0").await);
+    // The relay is expected to return, and does not.
+    relay.poll_directory(std::time::Duration::from_millis(50)).await.unwrap();
+    for node in [ada, network.add_node("bo").await] {
+        let (credential, name) = (node.identity.credential(), node.identity.name());
+        assert_eq!(credential.expires_at, credential.issued_at + 3600);
+        assert_eq!(network.query_admin(&format!("devices {name}")).await[0]["expires_at"], credential.expires_at);
+    }
+    for command in ["add-admin grace --output @grace", "rotate-key", "retire-keys --force"] {
+        network.run_admin(command).await.unwrap();
+    }
+    let admins = network.query_admin("list admins").await;
+    for admin in admins.as_array().unwrap() {
+        assert_eq!(admin["state"], if admin["name"] == "grace" { "expired" } else { "enrolled" }, "{admins}");
+    }
+}
