@@ -5,7 +5,11 @@
 
 use std::{
     path::PathBuf,
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    sync::{
+        PoisonError,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::{Duration, Instant},
 };
 
 use sqlx::{Any, AnyConnection, AnyPool, any::AnyPoolOptions, pool::PoolConnection};
@@ -28,6 +32,8 @@ const POSTGRESQL_SCHEMA: &str =
     concat!("SELECT pg_advisory_xact_lock(hashtext('weir access schema'));", include_str!("access/schema.sql"));
 /// How many of the database's connections queries may occupy. Writes take one more, as do checks of logins.
 const MAX_QUERY_COUNT: usize = 2;
+/// A connector repeats a batch within this time, unless it has turned to another replica.
+const MAX_FAILURE_AGE: Duration = Duration::from_secs(120);
 
 pub(crate) struct AccessStore {
     /// `None` on PostgreSQL.
@@ -36,6 +42,8 @@ pub(crate) struct AccessStore {
     /// It is cleared by a failure, since a restoration may have dropped the tables.
     has_tables: AtomicBool,
     schema_lock: Mutex<()>,
+    /// When the latest batch of a connector arrived, if it could not be stored.
+    batch_failed_at: std::sync::Mutex<Option<Instant>>,
     /// Fair, unlike SQLite's own lock.
     pub write_lock: Mutex<()>,
     pub query_slots: Semaphore,
@@ -55,6 +63,7 @@ impl AccessStore {
             sqlite_pool,
             has_tables,
             schema_lock,
+            batch_failed_at: Default::default(),
             write_lock,
             query_slots: Semaphore::new(MAX_QUERY_COUNT),
         })
@@ -76,6 +85,17 @@ impl AccessStore {
 
     pub fn track_failure<T>(&self, result: Result<T, Error>) -> Result<T, Error> {
         result.inspect_err(|_| self.has_tables.store(false, Relaxed))
+    }
+
+    pub fn record_batch_result(&self, is_stored: bool) {
+        *self.batch_failed_at.lock().unwrap_or_else(PoisonError::into_inner) = (!is_stored).then(Instant::now);
+    }
+
+    pub fn has_batch_failed(&self) -> bool {
+        self.batch_failed_at
+            .lock()
+            .unwrap_or_else(PoisonError::into_inner)
+            .is_some_and(|it| it.elapsed() < MAX_FAILURE_AGE)
     }
 
     pub async fn close(&self) {

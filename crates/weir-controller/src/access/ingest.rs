@@ -1,6 +1,9 @@
 //! Stores a connector's batch. Repeating one, or storing them in another order, gives the same rows.
 
-use std::collections::BTreeMap;
+use std::{
+    collections::BTreeMap,
+    time::{Duration, Instant},
+};
 
 use sqlx::{AnyConnection, AssertSqlSafe, Connection};
 use weir_directory::{
@@ -12,6 +15,7 @@ use weir_directory::{
 
 use super::{get_unix_milliseconds, to_column};
 use crate::{
+    access_store::AccessStore,
     controller::Controller,
     database::{Query, format_parameters, get_unsigned},
     error::Error,
@@ -21,6 +25,8 @@ use crate::{
 const CHUNK_LENGTH: usize = 64;
 /// A connector's time that is further ahead of the controller's comes from a wrong clock.
 const MAX_CLOCK_OFFSET_MS: u64 = 5000;
+/// A request that ends sooner without a result is taken for one whose connector has gone.
+const MAX_SAVE_TIME: Duration = Duration::from_secs(5);
 /// A device has at most this many errors, whatever it reports.
 const ERROR_TOPIC_COUNT: u32 = 16;
 
@@ -39,6 +45,20 @@ const UPSERT_REPORTS: [&str; 2] = [
     "(user_name, device, topic) DO UPDATE SET site = excluded.site, recorded_at = excluded.recorded_at, \
      report = excluded.report WHERE client_reports.recorded_at <= excluded.recorded_at",
 ];
+
+/// Counts a batch as failed if its request is dropped after [`MAX_SAVE_TIME`].
+struct BatchAttempt<'a> {
+    store: &'a AccessStore,
+    started_at: Option<Instant>,
+}
+
+impl Drop for BatchAttempt<'_> {
+    fn drop(&mut self) {
+        if self.started_at.is_some_and(|time| time.elapsed() >= MAX_SAVE_TIME) {
+            self.store.record_batch_result(false);
+        }
+    }
+}
 
 impl Controller {
     /// `credential` has a valid signature and is not revoked, and the caller holds its key. Returns the `end_sequence` of
@@ -61,8 +81,16 @@ impl Controller {
                 Some(Coverage::Since(if is_imported { batch.process / 1000 } else { credential.generation }));
         }
         let _write_lock = self.access.write_lock.lock().await;
-        let mut connection = self.access.acquire_connection(&self.database).await?;
-        self.access.track_failure(save_batch(&mut connection, &credential.name, &entry.site, &batch).await)
+        // A request can time out before a damaged database reports its error.
+        let mut attempt = BatchAttempt { store: &self.access, started_at: Some(Instant::now()) };
+        let save_rows = async {
+            let mut connection = self.access.acquire_connection(&self.database).await?;
+            self.access.track_failure(save_batch(&mut connection, &credential.name, &entry.site, &batch).await)
+        };
+        let result = save_rows.await;
+        attempt.started_at = None;
+        self.access.record_batch_result(result.is_ok());
+        result
     }
 
     /// Records a contact at `time` for each user and device in `devices`, which is sorted and has no duplicate.

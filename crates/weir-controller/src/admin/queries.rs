@@ -85,6 +85,9 @@ impl Controller {
         if self.has_database_failed.load(Ordering::Relaxed) {
             problems.insert("controller cannot write".into(), "database".parse().into_iter().collect());
         }
+        if self.access.has_batch_failed() {
+            problems.entry("controller cannot write".into()).or_default().extend("access-record".parse::<Name>());
+        }
         let sources = self.list_untrusted_copies().await.iter_sources().cloned().collect();
         problems.insert("changes signed by a retired key, see `weir admin recover`".into(), sources);
         problems.insert("relays that cannot save the log".into(), self.load_unwritable_copies().await);

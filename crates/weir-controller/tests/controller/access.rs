@@ -526,3 +526,23 @@ async fn repeated_opening_moves_a_stream_to_the_process_that_has_taken_it_over()
         assert_eq!(list_outcomes(&network, "--since 1m").await, ["end_unrecorded null"]);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn status_shows_that_a_batch_cannot_be_stored() {
+    let network = Network::start().await;
+    let (process, path) = (Process::start(&network).await, network.get_path("replica-0/access.db"));
+    let batch = process.create_batch(0, Vec::new());
+    let load_problem = async || network.query_admin("status").await["problems"]["controller cannot write"].take();
+    process.send_batch(&batch).await.unwrap();
+    execute_sqlite(
+        &path,
+        "CREATE TRIGGER fault BEFORE INSERT ON access_sources BEGIN SELECT RAISE(FAIL, 'fault'); END",
+    )
+    .await;
+    assert_eq!(load_problem().await, Value::Null);
+    process.send_batch(&batch).await.unwrap_err();
+    assert_eq!(load_problem().await, json!(["access-record"]));
+    execute_sqlite(&path, "DROP TRIGGER fault").await;
+    process.send_batch(&batch).await.unwrap();
+    assert_eq!(load_problem().await, Value::Null);
+}

@@ -94,16 +94,18 @@ async fn replica_that_no_relay_polls_confirms_a_command_and_lists_an_unwritable_
     // It forgets the polls above.
     network.stop_replica(0).await;
     network.start_replica(0).await;
+    let mut context = network.create_admin_context();
+    context.admin.controllers = vec![network.addresses[0].to_string()];
+    network.run_admin_as(&context, "list").await.unwrap();
     let mut credential = AdminCredential::load(&network.get_path("admin")).unwrap();
-    credential.controllers = vec![network.addresses[0].to_string()];
+    credential.controllers.clone_from(&context.admin.controllers);
     credential.save(&network.get_path("admin")).unwrap();
-    network.run_admin("list").await.unwrap();
     assert!(revoke_beside_polls(&network, "ada", &mut relays[..2]).await);
 
     let is_listed = async || {
         relays[2].poll_directory(Duration::from_millis(50)).await.unwrap();
-        let problems = network.query_admin("status").await["problems"].take();
-        problems["relays that cannot save the log"] == json!(["relay-2"])
+        let status: serde_json::Value = network.run_admin_as(&context, "status --json").await.unwrap().parse().unwrap();
+        status["problems"]["relays that cannot save the log"] == json!(["relay-2"])
     };
     wait_until("the other replica lists the relay", is_listed).await;
 }
