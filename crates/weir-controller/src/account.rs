@@ -276,6 +276,11 @@ impl Account {
         groups
     }
 
+    /// Returns the groups that it has only by a grant, with their expiries.
+    pub fn list_temporary_groups(&self) -> Vec<(GroupId, UnixSeconds)> {
+        self.grants.iter().filter(|it| !self.groups.contains(&it.group)).map(|it| (it.group, it.expires_at)).collect()
+    }
+
     /// Converts an account of an earlier release, which stored the groups of `invite` only in the token. Without a
     /// device, those of the newest token were the account's. A token's groups that a later command has replaced end.
     pub fn adopt_token_groups(&mut self) {

@@ -239,6 +239,7 @@ impl Transaction<'_> {
             // With the groups, a directory shows an enrollment and not a revocation. A node has its keys for that.
             let groups = (kind == Kind::Technician).then(|| account.get_effective_groups());
             self.contents.identities.insert(name.clone(), IdentityOverride { minimum_generation: generation, groups });
+            self.publish_grants(name, &account);
         } else if !is_alone {
             replaced.iter().for_each(|generation| self.contents.revoke_device(name, *generation));
         }

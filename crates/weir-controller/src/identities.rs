@@ -297,7 +297,10 @@ impl Transaction<'_> {
     pub fn set_memberships(&mut self, name: &Name, mut account: Account, line: Option<u64>) -> Result<(), Refusal> {
         self.enforce_group_limit(&mut account).map_err(|message| refuse_input(line, message))?;
         if account.devices.is_empty()
-            || self.get_account(name).is_none_or(|it| it.get_effective_groups() != account.get_effective_groups())
+            || self.get_account(name).is_none_or(|it| {
+                it.get_effective_groups() != account.get_effective_groups()
+                    || it.list_temporary_groups() != account.list_temporary_groups()
+            })
         {
             self.publish_groups(name, &account);
         }
@@ -316,8 +319,17 @@ impl Transaction<'_> {
             self.contents
                 .identities
                 .insert(name.clone(), IdentityOverride { minimum_generation, groups: Some(groups) });
+            self.publish_grants(name, account);
         } else if self.base.get_account(name).is_some_and(loses_group) {
             self.suspend_lost_devices(name);
+        }
+    }
+
+    /// Accompanies each publication of the account's groups.
+    pub fn publish_grants(&mut self, name: &Name, account: &Account) {
+        match account.list_temporary_groups() {
+            grants if grants.is_empty() => self.contents.grants.remove(name),
+            grants => self.contents.grants.insert(name.clone(), grants),
         }
     }
 

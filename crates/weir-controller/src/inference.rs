@@ -100,6 +100,7 @@ fn undo_change(mut account: Account, before: Option<&Account>, after: &Account, 
     if (&account.groups, account.groups_version) == (&after.groups, after.groups_version) && !is_listed {
         account.groups.clone_from(&original.groups);
     }
+    account.grants.retain(|it| original.grants.contains(it) || !after.grants.contains(it));
     account.devices.retain(|it| has_same_device(original, it) || !has_same_device(after, it));
     if account.revocation_version == after.revocation_version {
         account.revocation_version = original.revocation_version;

@@ -22,6 +22,8 @@ use crate::{
     entry::{Import, Marks, Recovery},
     inference::Inferences,
     reconciliation::reconcile_accounts,
+    scim::derived_access::{list_replaced_groups, update_derived_access},
+    scim_resources::Resources,
     snapshot::Snapshot,
     transaction::Transaction,
     withdrawals::BranchPair,
@@ -59,12 +61,11 @@ impl Transaction<'_> {
         self.contents.keep_revocations(other.contents);
         let pairs =
             [(self.base, head), (head, self.base)].map(|(own, opposite)| BranchPair { shared: base, own, opposite });
-        self.merge_accounts(base, [&own, &other], &pairs, recovery);
+        let resources = self.merge_resources(&pairs, recovery);
+        self.merge_accounts(base, [&own, &other], &pairs, &resources, recovery);
         // Only now have the connectors their keys again, which decides whose targets are private.
         self.contents.add_target_readers(other.contents);
         self.contents.replace_services(services);
-        self.entry.scim_resources.extend(self.base.scim.merge_changes(&base.scim, &head.scim));
-        pairs.iter().for_each(|pair| self.merge_withdrawals(pair));
         self.contents.restamp_differences(other.contents);
 
         self.marks.topology_version = marks.topology_version.max(head.marks.topology_version);
@@ -203,11 +204,27 @@ impl Transaction<'_> {
         services
     }
 
+    /// Returns the merged SCIM resources, without their memberships.
+    fn merge_resources(&mut self, pairs: &[BranchPair<'_>; 2], recovery: &mut Recovery) -> Resources {
+        let BranchPair { shared, own, opposite } = pairs[0];
+        self.entry.scim_resources.extend(own.scim.merge_changes(&shared.scim, &opposite.scim));
+        pairs.iter().for_each(|pair| self.merge_withdrawals(pair));
+        let mut merged = own.scim.clone();
+        self.entry.scim_resources.iter().for_each(|record| merged.apply_record(record, self.entry.version));
+        for record in list_replaced_groups(&shared.scim, [&own.scim, &opposite.scim], &merged) {
+            recovery.not_restored.push(format!("the SCIM group {}, whose name a later one has", record.1));
+            merged.apply_record(&record, self.entry.version);
+            self.entry.scim_resources.push(record);
+        }
+        merged
+    }
+
     fn merge_accounts(
         &mut self,
         base: &Snapshot,
         sides: [&Side<'_>; 2],
         pairs: &[BranchPair<'_>; 2],
+        resources: &Resources,
         recovery: &mut Recovery,
     ) {
         // The members of a group that either side has removed do not join its successor.
@@ -237,7 +254,7 @@ impl Transaction<'_> {
                     None => is_revoked.then_some(self.entry.version),
                 }
             };
-            let revocation_version = find_revocation_version(0).max(find_revocation_version(1));
+            let mut revocation_version = find_revocation_version(0).max(find_revocation_version(1));
             let translated = [0, 1].map(|index| {
                 let mut account = originals[index].map(|it| translate_account(it, &id_maps[index]));
                 // A staff list also sets the technicians that it leaves as they are, and those that it does not know.
@@ -247,6 +264,7 @@ impl Transaction<'_> {
                     && account.as_ref().is_none_or(|it| it.get_scim_id().is_none())
                     && originals[1 - index].is_some_and(|it| it.kind == Kind::Technician && Some(it) != shared)
                 {
+                    let is_absent = account.is_none();
                     let account = account.get_or_insert_with(|| Account::new(Kind::Technician));
                     let is_unlisted = account.is_revoked && account.revocation_version <= staff_version;
                     // A name that stays revoked keeps its groups for a reinstatement. See `join_accounts`.
@@ -254,6 +272,16 @@ impl Transaction<'_> {
                     let stays_revoked = originals[1 - index].is_some_and(|it| {
                         it.is_revoked || (has_revoked && it.devices.iter().all(|device| device.keys.is_some()))
                     });
+                    // The list would have revoked a name that it lacks. One that its branch has revoked may be in it.
+                    let is_earlier = |it: &Account| {
+                        let inferred = it.devices.iter().filter(|device| device.keys.is_none());
+                        let versions = [it.version, sides[1 - index].marks.staff_version];
+                        it.get_scim_id().is_none()
+                            && inferred.map(|device| device.generation).chain(versions).all(|it| it < staff_version)
+                    };
+                    if is_absent && originals[1 - index].is_some_and(is_earlier) {
+                        revocation_version = revocation_version.max(Some(staff_version));
+                    }
                     if account.groups_version < staff_version && !(is_unlisted && stays_revoked) {
                         account.groups.retain(|_| !is_unlisted);
                         account.groups_version = staff_version;
@@ -273,7 +301,7 @@ impl Transaction<'_> {
                 Some(account)
             });
             let mut has_lost_change = [&own, &other] != translated.each_ref();
-            let account = match (own, other) {
+            let mut account = match (own, other) {
                 (own, other) if other == shared => own,
                 (own, other) if own == shared => other,
                 (Some(own), Some(other)) => {
@@ -284,6 +312,12 @@ impl Transaction<'_> {
                 }
                 (own, other) => own.or(other),
             };
+            if let Some(account) = &mut account {
+                let joined = account.clone();
+                let states = [0, 1].map(|index| (translated[index].as_ref(), &pairs[index].own.scim));
+                update_derived_access(account, (shared.as_ref(), &base.scim), states, resources, &self.contents);
+                has_lost_change |= *account != joined;
+            }
             if has_lost_change {
                 recovery.not_restored.push(format!("a change to {name}, which the other branch has set too"));
             }

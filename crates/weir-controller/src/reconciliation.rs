@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use weir_directory::{Contents, GroupId, Name};
 
 use crate::{
-    account::{Account, Accounts, AdminRole, Device, Kind},
+    account::{Account, Accounts, AdminRole, Device, Grant, Kind},
     identities::get_published_groups,
     key_file::KeyFile,
 };
@@ -106,7 +106,10 @@ fn reconcile_account(
     let minimum_generation = contents.get_minimum_generation(name.as_str());
     let is_current = |generation| account.devices.iter().any(|device| device.generation == generation);
     account.invitations.retain(|it| it.used_generation.map_or(it.serial_number >= minimum_generation, is_current));
-    if let Some(Enrollment { kind, device, groups }) = enrollment.filter(|_| account.devices.is_empty()) {
+    let (enrollment, known_grants) =
+        (enrollment.filter(|_| account.devices.is_empty()), account.list_temporary_groups());
+    let is_inferred = enrollment.is_some();
+    if let Some(Enrollment { kind, device, groups }) = enrollment {
         account.invitations.retain(|invitation| invitation.serial_number > device.generation);
         let role = (kind == Kind::Admin).then_some(AdminRole::Owner);
         account = Account { kind, role, groups, is_revoked: false, devices: vec![device], ..account };
@@ -116,9 +119,14 @@ fn reconcile_account(
     let is_suspended = entry.is_some_and(|it| it.groups.is_some()) && !account.devices.is_empty();
     if let Some(groups) = entry.and_then(get_published_groups).cloned().or(is_suspended.then(Vec::new))
         && (!account.devices.is_empty() || !has_token)
-        && groups != account.get_effective_groups()
+        && (is_inferred || groups != account.get_effective_groups())
     {
-        (account.groups, account.grants) = (groups, Vec::new());
+        // Version 0.3.0 publishes no grants.
+        let mut grants = BTreeMap::from_iter(known_grants);
+        grants.extend(contents.grants.get(name.as_str()).into_iter().flatten().copied());
+        grants.retain(|group, _| groups.contains(group));
+        account.groups = groups.into_iter().filter(|group| !grants.contains_key(group)).collect();
+        account.grants = grants.into_iter().map(|(group, expires_at)| Grant { group, expires_at }).collect();
     }
     if had_access && account.devices.is_empty() && account.invitations.is_empty() {
         account.revoke(version);

@@ -5,7 +5,8 @@ use std::{sync::Arc, time::Duration};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Fingerprint, GroupId, Name, PublicKeys, Record, Role, Service, Table, TargetAddress, UnknownRecordError, table::Key,
+    Fingerprint, GroupId, Name, PublicKeys, Record, Role, Service, Table, TargetAddress, UnixSeconds,
+    UnknownRecordError, table::Key,
 };
 
 /// The key of the only entry of [`Contents::settings`].
@@ -95,6 +96,8 @@ pub struct Contents {
     pub identities: Table<IdentityOverride>,
     /// The id that stands in `allowed_groups` for a technician whom a policy names. Clients learn only their own.
     pub users: Table<GroupId>,
+    /// Which of the groups in `identities` a technician has only until a time, for a controller that has lost its log.
+    pub grants: Table<Vec<(GroupId, UnixSeconds)>>,
     /// By service. See [`Self::get_target`].
     pub(crate) private_targets: Table<TargetAddress>,
     /// Whether a connector reads `private_targets`. Only those of sites that have had version 0.3.0 need an entry.
@@ -139,7 +142,8 @@ macro_rules! for_each_table {
             revoked_devices(15, true),
             users(17, false),
             private_targets(19, false),
-            target_readers(21, false)
+            target_readers(21, false),
+            grants(23, false)
         )
     };
 }

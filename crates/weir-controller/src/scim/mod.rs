@@ -1,5 +1,6 @@
 //! SCIM 2.0 (RFC 7643 and 7644), by which an identity provider manages the technicians and their groups.
 
+pub(crate) mod derived_access;
 mod failure;
 pub mod filter;
 mod member_filter;

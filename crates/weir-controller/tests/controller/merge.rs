@@ -767,3 +767,45 @@ async fn leaver_of_a_merged_staff_list_keeps_its_groups_for_a_reinstatement() {
     relay.synchronize_directory().await;
     assert!(relay.is_authorized(&laptop, "tickets"));
 }
+
+/// Only the connector has the directory of the last command, and the relay at most the first.
+#[tokio::test]
+async fn grant_in_a_recovered_directory_keeps_its_end() {
+    for (saved_command, lost_command, expected_groups) in [
+        ("status", "grant ada ops --for 1h", json!(["field", "ops"])),
+        ("grant ada ops --for 1h", "set-groups ada --none", json!(["ops"])),
+    ] {
+        let (mut network, mut relay, ada) = start_with_backup().await;
+        let mut connector = network.add_node("york-0").await;
+        network.run_admin(saved_command).await.unwrap();
+        relay.synchronize_directory().await;
+        network.run_admin(lost_command).await.unwrap();
+        let grants = network.query_admin("list technicians").await[0]["grants"].take();
+        connector.synchronize_directory().await;
+        network.restore_disk(Some("backup.db")).await;
+        relay.synchronize_directory().await;
+        connector.synchronize_directory().await;
+        let row = network.query_admin("list technicians").await[0].take();
+        assert_eq!([&row["groups"], &row["grants"]], [&expected_groups, &grants], "{lost_command}");
+        network.run_admin("grant ada ops --end").await.unwrap();
+        connector.synchronize_directory().await;
+        assert!(!connector.is_authorized(&ada, "ssh"), "{lost_command}");
+    }
+}
+
+#[tokio::test]
+async fn later_staff_list_revokes_a_technician_whom_only_another_branch_has() {
+    for is_list_later in [true, false] {
+        let (mut network, mut relay, _) = start_with_backup().await;
+        let change_network = async |network: &Network, is_list: bool| match is_list {
+            true => sync_rows(network, "ada,field", "--yes").await.map(|_| None).unwrap(),
+            false => Some(network.add_node("cy --group field").await),
+        };
+        let first = change_network(&network, !is_list_later).await;
+        restore_and_fork(&mut network, &mut relay, Some("backup.db")).await;
+        let cy = change_network(&network, is_list_later).await.or(first).unwrap();
+        relay.synchronize_directory().await;
+        assert_eq!(relay.admit_node(&cy).is_err(), is_list_later);
+        assert_eq!(network.get_state("cy").await, if is_list_later { "revoked" } else { "enrolled" });
+    }
+}

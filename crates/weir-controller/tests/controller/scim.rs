@@ -805,3 +805,63 @@ async fn query_by_a_reused_user_name_answers_for_no_other_person() {
         network.run_admin("show ada").await.unwrap();
     }
 }
+
+/// Each pair of requests, one in each branch, must leave the groups that the merged resources give.
+#[tokio::test]
+async fn merged_account_follows_the_merged_groups() {
+    let requests = ["add", "remove", "rename", "delete"];
+    let pairs = requests.into_iter().flat_map(|first| requests.map(|second| [first, second]));
+    for ([first, second], is_member) in pairs.flat_map(|pair| [(pair, false), (pair, true)]) {
+        let mut scim = Scim::start(None).await;
+        let (mut relay, users) = (scim.api.network.add_node("relay-0").await, [scim.create_user("ada").await]);
+        let group = scim.create_group("ops", &users[..usize::from(is_member)]).await;
+        scim.api.network.run_admin("backup @backup").await.unwrap();
+        let send_request = async |scim: &Scim, request: &str| match request {
+            "rename" => {
+                scim.patch_resource(&group, json!({ "op": "replace", "path": "displayName", "value": "field" })).await
+            }
+            "delete" => scim.send_request(&format!("DELETE {group}"), Value::Null).await,
+            _ => {
+                scim.patch_resource(
+                    &group,
+                    json!({ "op": request, "path": "members", "value": format_members(&users) }),
+                )
+                .await
+            }
+        };
+        send_request(&scim, first).await;
+        restore_and_fork(&mut scim.api.network, &mut relay, Some("backup")).await;
+        send_request(&scim, second).await;
+        relay.synchronize_directory().await;
+        let (status, resource) = scim.send_request(&format!("GET {group}"), Value::Null).await;
+        let has_member = status == 200 && resource["members"] != json!([]);
+        let context = format!("{first}, {second}, is_member {is_member}");
+        assert!(!has_member || !["remove", "delete"].contains(&second), "{context}");
+        let expected = if has_member { json!([resource["displayName"]]) } else { json!([]) };
+        assert_eq!(scim.get_groups("ada").await, expected, "{context}");
+    }
+}
+
+#[tokio::test]
+async fn merge_keeps_no_login_of_a_corrected_subject_and_no_member_of_a_replaced_group() {
+    let provider = Provider::start().await;
+    ["id-ada", "correct"].into_iter().for_each(|subject| provider.set_claims(subject, json!({})));
+    let mut scim = Scim::start(Some(&provider)).await;
+    let mut relay = scim.api.network.add_node("relay-0").await;
+    let users = [scim.create_user("ada").await, scim.create_user("bo").await];
+    scim.api.network.run_admin("backup @backup").await.unwrap();
+    scim.create_group("ops", &users).await;
+    let intruder = provider.sign_in(&scim.api.network, "id-ada", "intruder").await.unwrap();
+    restore_and_fork(&mut scim.api.network, &mut relay, Some("backup")).await;
+    scim.patch_resource(&users[0], json!({ "op": "replace", "path": "externalId", "value": "correct" })).await;
+    scim.create_group("ops", &users[..1]).await;
+    relay.synchronize_directory().await;
+
+    assert!(relay.admit_node(&intruder).is_err());
+    provider.sign_in(&scim.api.network, "id-ada", "other").await.unwrap_err();
+    assert_eq!(provider.sign_in(&scim.api.network, "correct", "ada").await.unwrap().identity.name().as_str(), "ada");
+    assert_eq!(scim.count_matches("Groups", "displayName eq \"ops\"").await, 1);
+    assert_eq!([scim.get_groups("ada").await, scim.get_groups("bo").await], [json!(["ops"]), json!([])]);
+    let report = scim.api.network.run_admin("recover").await.unwrap();
+    assert!(["a change to ada", "a change to bo", "the SCIM group"].iter().all(|it| report.contains(it)), "{report}");
+}
