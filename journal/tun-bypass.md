@@ -27,9 +27,22 @@ instead of resets such a connection's segments for 3 s after a change of its sub
 | Repeat a lookup that gave a synthetic address | The first one may ask the site, which is this connector again |
 | **Replace the servers in the thread's `_res`** | Chosen. The C library keeps its search list, order and timeouts. Each of the helper's addresses has a twin at port 54 |
 
+## A strict `rp_filter`
+
+With `rp_filter = 1`, the kernel drops the replies, since the route back to their source is the device's.
+
+| Option | Result |
+|---|---|
+| Withdraw the route | That is the leak |
+| Let the helper loosen the link's `rp_filter` | It overrides the administrator's hardening for all traffic, and outlives a crash |
+| A rule for every packet from the link's address | WebRTC's sockets have that address |
+| **A rule for the connection's four addresses** | Chosen. The kernel's reverse lookup has the ports too. No rule precedes the table `local`, so the helper moves that one address behind a rule, and adds a `goto` past it for the connection |
+
+The client names the connection to the helper and does not wait, so the first SYN-ACK is usually lost. Meanwhile, a new VPN's earlier rule takes that address until the helper has moved its own, as for IPv6.
+
 ## What remains
 
-- With `rp_filter = 1`, the kernel drops the replies, since the route back to their source is the device's. There is no fallback to a withdrawn route, because that is the leak.
+- A connector gets no such rule. It runs as another user, who may not direct the helper, and each of its streams would change the rules. Before the device left it alone, it reached no captured target under any `rp_filter`.
 - `nss-resolve` does not read `_res`.
 - The dialer still withdraws the routes of the relays and the proxy, so that it works under `rp_filter = 1`.
 

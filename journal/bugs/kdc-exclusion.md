@@ -10,6 +10,6 @@ Found by a model reading the code.
 
 **Fix.** [Only that socket avoids the device](../tun-bypass.md), and the socket's cookie identifies it.
 
-**Cost.** With `rp_filter = 1`, such a KDC is unreachable.
+**Cost.** With `rp_filter = 1`, such a KDC was then unreachable, and so was an identity provider. [A rule for that one connection](../tun-bypass.md#a-strict-rp_filter) now admits its replies.
 
-**Test.** `client_without_a_link_gets_its_proxy_ticket_from_a_kdc_that_is_a_service` in `networks::tun::bypass`.
+**Test.** `client_without_a_link_gets_its_proxy_ticket_from_a_kdc_that_is_a_service` in `networks::tun::bypass`, and the two there that end in `with_a_strict_rp_filter`.

@@ -3,7 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     io,
-    net::{IpAddr, SocketAddr, ToSocketAddrs, UdpSocket},
+    net::{IpAddr, SocketAddr, SocketAddrV4, ToSocketAddrs, UdpSocket},
     sync::{Arc, mpsc},
     time::{Duration, Instant},
 };
@@ -13,6 +13,7 @@ use futures_util::{
     future::{BoxFuture, join_all},
 };
 use parking_lot::Mutex;
+use socket2::{Domain, SockRef, Socket, Type};
 use tokio::{
     net::{TcpSocket, TcpStream, lookup_host},
     runtime::Handle,
@@ -33,6 +34,7 @@ const EXCLUSION_POLL_INTERVAL: Duration = Duration::from_millis(5);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// From a dial's lookup until its socket has a peer.
 const DIAL_GRACE_PERIOD: Duration = Duration::from_secs(3);
+const STRICT_RP_FILTER: u8 = 1;
 /// A PAC file can name any number of hosts.
 const MAX_HOST_COUNT: usize = 4096;
 
@@ -45,13 +47,37 @@ pub struct Bypass {
     pub exclusions: watch::Sender<BTreeMap<String, BTreeSet<IpAddr>>>,
     /// The addresses that a later answer has replaced in `exclusions`, with that time. A dial may be about to use one.
     replaced_addresses: Mutex<BTreeMap<IpAddr, Instant>>,
+    /// See [`crate::protocol::Capture::direct_connections`].
+    pub direct_connections: watch::Sender<DirectConnections>,
     runtime: Handle,
+}
+
+type DirectConnections = BTreeSet<(SocketAddrV4, SocketAddrV4)>;
+
+/// Lists a connection for the helper until it is dropped.
+pub struct DirectRegistration {
+    connections: watch::Sender<DirectConnections>,
+    addresses: (SocketAddrV4, SocketAddrV4),
+}
+
+impl Drop for DirectRegistration {
+    fn drop(&mut self) {
+        self.connections.send_if_modified(|connections| connections.remove(&self.addresses));
+    }
 }
 
 impl Bypass {
     pub fn new(router: Arc<Router>, address_book: Arc<AddressBook>) -> Self {
-        let (infrastructure_hosts, exclusions, replaced_addresses) = Default::default();
-        Self { router, address_book, infrastructure_hosts, exclusions, replaced_addresses, runtime: Handle::current() }
+        let (infrastructure_hosts, exclusions, replaced_addresses, direct_connections) = Default::default();
+        Self {
+            router,
+            address_book,
+            infrastructure_hosts,
+            exclusions,
+            replaced_addresses,
+            direct_connections,
+            runtime: Handle::current(),
+        }
     }
 
     /// Returns those of `addresses`, which have left `exclusions`, that a dial or an open connection still needs. The
@@ -105,11 +131,17 @@ impl Bypass {
     }
 
     /// Connects to `host` as if there were no device. Its addresses stay captured for every other socket.
-    pub async fn connect_directly(self: &Arc<Self>, host: &str, port: u16) -> io::Result<TcpStream> {
+    pub async fn connect_directly(
+        self: &Arc<Self>,
+        host: &str,
+        port: u16,
+    ) -> io::Result<(TcpStream, Option<DirectRegistration>)> {
         let connect = async |address: IpAddr| {
             let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
             bind_outside_device((&socket).into(), address)?;
-            timeout(CONNECT_TIMEOUT, socket.connect(SocketAddr::new(address, port))).await?
+            let remote = SocketAddr::new(address, port);
+            let registration = self.register_connection((&socket).into(), remote)?;
+            Ok((timeout(CONNECT_TIMEOUT, socket.connect(remote)).await??, registration))
         };
         let mut result = Err(io::ErrorKind::NotFound.into());
         for address in self.resolve_host(host).await? {
@@ -119,6 +151,28 @@ impl Bypass {
             }
         }
         result
+    }
+
+    /// If `socket` is bound to a link with a strict `rp_filter`, binds its address and asks the helper to admit its replies.
+    /// A SYN-ACK that precedes the helper's rule is repeated after 1 s.
+    fn register_connection(&self, socket: SockRef<'_>, remote: SocketAddr) -> io::Result<Option<DirectRegistration>> {
+        let (SocketAddr::V4(remote), Some(link)) = (remote, socket.device()?) else { return Ok(None) };
+        let read_mode = |name: &str| {
+            std::fs::read_to_string(format!("/proc/sys/net/ipv4/conf/{name}/rp_filter")).ok()?.trim().parse::<u8>().ok()
+        };
+        if read_mode("all").max(read_mode(&String::from_utf8_lossy(&link))) != Some(STRICT_RP_FILTER) {
+            return Ok(None);
+        }
+        let get_address = |socket: &Socket| {
+            socket.local_addr()?.as_socket_ipv4().ok_or(io::Error::from(io::ErrorKind::AddrNotAvailable))
+        };
+        let probe = Socket::new(Domain::IPV4, Type::DGRAM, None)?;
+        probe.bind_device(Some(&link)).and_then(|()| probe.connect(&remote.into()))?;
+        // No other socket can have a port that is bound without `SO_REUSEADDR`.
+        socket.bind(&SocketAddrV4::new(*get_address(&probe)?.ip(), 0).into())?;
+        let addresses = (get_address(&socket)?, remote);
+        self.direct_connections.send_if_modified(|connections| connections.insert(addresses));
+        Ok(Some(DirectRegistration { connections: self.direct_connections.clone(), addresses }))
     }
 
     fn is_synthetic(&self, address: IpAddr) -> bool {

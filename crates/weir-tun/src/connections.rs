@@ -123,7 +123,7 @@ async fn join_direct_connection(
     mirror: Option<TcpStream>,
     initial_data: &[u8],
 ) -> io::Result<()> {
-    let mut server = session.bypass.connect_directly(host, attempt.key.remote.port()).await?;
+    let (mut server, _registration) = session.bypass.connect_directly(host, attempt.key.remote.port()).await?;
     let mut socket = match mirror {
         Some(socket) => socket,
         None => open_mirror(session, attempt).await?,

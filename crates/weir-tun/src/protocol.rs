@@ -4,7 +4,7 @@ use std::{
     collections::BTreeSet,
     io::{self, IoSlice, IoSliceMut},
     mem::MaybeUninit,
-    net::{IpAddr, SocketAddr},
+    net::{IpAddr, SocketAddr, SocketAddrV4},
     os::{
         fd::{BorrowedFd, OwnedFd},
         linux::net::SocketAddrExt,
@@ -50,6 +50,10 @@ pub struct Capture {
     /// Their names are never captured. A client of release 0.3.0 sends none, and its own queries would not pass the filter.
     #[serde(default)]
     pub infrastructure_hosts: Option<BTreeSet<String>>,
+    /// The client's own connections to captured addresses whose replies a strict `rp_filter` would drop, each with its local
+    /// and its remote address.
+    #[serde(default)]
+    pub direct_connections: BTreeSet<(SocketAddrV4, SocketAddrV4)>,
 }
 
 /// From the helper: at the start, and after each change.

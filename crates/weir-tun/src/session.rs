@@ -337,6 +337,7 @@ impl DeviceContext {
     ) -> io::Result<()> {
         let (mut flows, mut exclusions) = (self.flows.subscribe(), self.bypass.exclusions.subscribe());
         let (mut previous_addresses, mut sent_capture) = (BTreeSet::new(), None);
+        let mut connections = self.bypass.direct_connections.subscribe();
         let mut spared_until = Instant::now();
         let (mut stall_count, mut started_at) = (0, Instant::now());
         loop {
@@ -352,7 +353,14 @@ impl DeviceContext {
             let used_addresses = self.bypass.select_used_addresses(removed_addresses.copied().collect());
             excluded_addresses.extend(&used_addresses);
             previous_addresses.clone_from(&excluded_addresses);
-            let capture = capture.map(|capture| Capture { flows: keys, excluded_addresses, stall_count, ..capture });
+            let direct_connections = connections.borrow_and_update().clone();
+            let capture = capture.map(|capture| Capture {
+                flows: keys,
+                excluded_addresses,
+                stall_count,
+                direct_connections,
+                ..capture
+            });
             if let Some(capture) = capture.filter(|it| Some(it) != sent_capture.as_ref()) {
                 if sent_capture.as_ref().is_none_or(|it: &Capture| it.subnets != capture.subnets) {
                     spared_until = Instant::now() + FOREIGN_GRACE_PERIOD;
@@ -365,6 +373,7 @@ impl DeviceContext {
             tokio::select! {
                 _ = captures.changed() => {}
                 _ = exclusions.changed() => {}
+                _ = connections.changed() => {}
                 () = sleep(STALL_CHECK_INTERVAL) => {}
                 () = sleep_until(spared_until), if is_sparing => {}
                 () = sleep(USED_ADDRESS_INTERVAL), if !used_addresses.is_empty() => {}

@@ -119,10 +119,12 @@ impl Reconciler<'_> {
             // `follow_resolver` repeats and reports a failure.
             let _ = self.query_filter.as_ref().map(|filter| filter.lock().attach_to_links());
             let inputs = (captures.borrow_and_update().clone(), resolvers.borrow_and_update().clone());
-            if let (Some(Capture { subnets, excluded_addresses, flows, .. }), Some(servers)) = inputs {
+            if let (Some(Capture { subnets, excluded_addresses, flows, direct_connections, .. }), Some(servers)) =
+                inputs
+            {
                 let has_ipv6 = request.has_ipv6 || subnets.iter().any(|subnet| subnet.addr().is_ipv6());
                 let excluded_addresses = servers.iter().map(SocketAddr::ip).chain(excluded_addresses).collect();
-                request = RouteRequest { subnets, excluded_addresses, flows, has_ipv6 };
+                request = RouteRequest { subnets, excluded_addresses, flows, direct_connections, has_ipv6 };
                 let result = self.repair_routes(&mut table, &request, &mut broadcast_addresses).await;
                 has_failed = result.is_err();
                 update_value(&self.report, |it| it.route_result = Some(result.map_err(|error| error.to_string())));
@@ -221,6 +223,9 @@ fn check_capture(mut capture: Capture) -> io::Result<Capture> {
     capture.domains.retain(|domain| is_domain(domain));
     capture.subnets.retain(|subnet| subnet.prefix_len() >= MIN_PREFIX_LENGTH && *subnet == subnet.trunc());
     capture.flows.retain(|&(port, remote)| ![port, remote.port()].contains(&0));
+    capture
+        .direct_connections
+        .retain(|(local, remote)| ![local.port(), remote.port()].iter().any(|it| [0, u16::MAX].contains(it)));
     match capture.domains.len() {
         1..=MAX_DOMAIN_COUNT => Ok(capture),
         count => Err(io::Error::other(format!("the client sent {count} domains, expected 1 to {MAX_DOMAIN_COUNT}"))),

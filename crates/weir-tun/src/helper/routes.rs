@@ -8,7 +8,7 @@ use std::{
     collections::BTreeSet,
     fs::File,
     io,
-    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
+    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV4},
     path::Path,
 };
 
@@ -49,6 +49,7 @@ pub struct RouteRequest {
     pub subnets: BTreeSet<IpNet>,
     pub excluded_addresses: Vec<IpAddr>,
     pub flows: BTreeSet<(u16, SocketAddr)>,
+    pub direct_connections: BTreeSet<(SocketAddrV4, SocketAddrV4)>,
     /// With an IPv6 address, programs start to ask for and try those of public hosts. Once set, it stays for open connections.
     pub has_ipv6: bool,
 }
@@ -95,7 +96,21 @@ impl RouteTable {
             Some(Setting::FlowRule { priority, port: parse_value(words, "sport")?, remote })
         };
         let parse_source = || Some(Setting::SourceRule { priority, source: parse_value(words, "from")? });
+        let parse_direct = || {
+            let parse_address = |ip, port| Some(SocketAddrV4::new(parse_value(words, ip)?, parse_value(words, port)?));
+            let (local, remote) = (parse_address("from", "sport")?, parse_address("to", "dport")?);
+            (parse_value(words, "goto") == priority.checked_add(2)).then_some(Setting::DirectRule {
+                priority,
+                local,
+                remote,
+            })
+        };
         match parse_value(words, "lookup") {
+            None if parse_direct().is_some() => self.own_settings.extend(parse_direct()),
+            Some(IPV6_TABLE) if any.is_ipv4() => {
+                self.own_settings
+                    .extend(parse_value(words, "to").map(|address| Setting::AddressRule { priority, address }));
+            }
             Some(DEVICE_TABLE) => self.own_settings.extend(parse_source().or_else(parse_flow)),
             Some(IPV6_TABLE) => {
                 // `ip` prints a name, a number or `ipproto-NUMBER`.
@@ -182,7 +197,22 @@ impl RouteTable {
             ]);
         }
         let routes = self.plan_routes(pool, &request.subnets, &request.excluded_addresses);
-        for &subnet in &routes {
+        let (priority, mut remaining_routes, mut holes) =
+            (self.select_rule_priority(false), BTreeSet::new(), Vec::new());
+        // Both rules need a priority of their own, before every other program's.
+        for &(local, remote) in request.direct_connections.iter().filter(|_| priority > 1) {
+            let (subnet, source) = (IpNet::from(IpAddr::V4(*remote.ip())), pool.get_address(Side::Application, false));
+            if routes.iter().any(|route| route.contains(&subnet)) {
+                holes.push(subnet);
+                settings.extend([
+                    Setting::DeviceRoute { table: IPV6_TABLE, subnet, source },
+                    Setting::AddressRule { priority, address: *remote.ip() },
+                    Setting::DirectRule { priority: priority - 1, local, remote },
+                ]);
+            }
+        }
+        routes.iter().for_each(|&route| add_remainder(&mut remaining_routes, route, &holes));
+        for subnet in remaining_routes {
             let source = pool.get_address(Side::Application, subnet.addr().is_ipv6());
             let tables: &[_] = if source.is_ipv4() { &[LOCAL_TABLE] } else { &[IPV6_TABLE, MAIN_TABLE] };
             settings.extend(tables.iter().map(|&table| Setting::DeviceRoute { table, subnet, source }));

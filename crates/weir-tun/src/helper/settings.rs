@@ -3,7 +3,7 @@
 use std::{
     collections::BTreeSet,
     io,
-    net::{IpAddr, SocketAddr},
+    net::{IpAddr, Ipv4Addr, SocketAddr, SocketAddrV4},
 };
 
 use ipnet::IpNet;
@@ -22,6 +22,7 @@ pub const LOCAL_TABLE: u32 = 255;
 /// It sends every packet to the device, or refuses it.
 pub const DEVICE_TABLE: u32 = 30_565;
 /// It has the routes of the IPv6 subnets. In `LOCAL_TABLE`, the kernel would use them to find a new route's gateway.
+/// It also has the address of each [`Setting::AddressRule`].
 pub const IPV6_TABLE: u32 = DEVICE_TABLE + 1;
 
 /// The order is that in which they can be added.
@@ -55,12 +56,23 @@ pub enum Setting {
         port: u16,
         remote: SocketAddr,
     },
+    /// Selects `IPV6_TABLE` for an address that has left `LOCAL_TABLE`, so that a `DirectRule` can precede its route.
+    AddressRule {
+        priority: u32,
+        address: Ipv4Addr,
+    },
+    /// Skips the next priority, and so the device's rules, for one TCP connection and for the `rp_filter` of its replies.
+    DirectRule {
+        priority: u32,
+        local: SocketAddrV4,
+        remote: SocketAddrV4,
+    },
 }
 
 impl Setting {
     fn is_ipv6(self) -> bool {
         match self {
-            Self::Link => false,
+            Self::Link | Self::AddressRule { .. } | Self::DirectRule { .. } => false,
             Self::ProtocolRule { .. } => true,
             Self::Address(address) | Self::DeviceRoute { source: address, .. } => address.is_ipv6(),
             Self::UnreachableRoute { subnet, .. } | Self::SourceRule { source: subnet, .. } => subnet.addr().is_ipv6(),
@@ -92,6 +104,15 @@ impl Setting {
             Self::ProtocolRule { priority, protocol } => {
                 format_rule(priority, IPV6_TABLE, format!("ipproto {protocol}"))
             }
+            Self::AddressRule { priority, address } => format_rule(priority, IPV6_TABLE, format!("to {address}")),
+            Self::DirectRule { priority, local, remote } => format!(
+                "rule {rule_verb} priority {priority} from {} to {} ipproto 6 sport {} dport {} goto {} protocol kernel\n",
+                local.ip(),
+                remote.ip(),
+                local.port(),
+                remote.port(),
+                priority.saturating_add(2)
+            ),
             Self::FlowRule { priority, port, remote } => format_rule(
                 priority,
                 DEVICE_TABLE,

@@ -112,6 +112,12 @@ fn add_office_address(client: &HostedNode, host: &Host, address: &str) {
     client.host.set_firewall(weir_lab::Firewall::Open).unwrap();
 }
 
+fn set_rp_filter(client: &HostedNode, mode: &str) {
+    for interface in ["all", "office"] {
+        client.host.set_sysctl(&format!("net.ipv4.conf.{interface}.rp_filter"), mode).unwrap();
+    }
+}
+
 fn encode_client_hello(host: &str) -> Vec<u8> {
     let config = rustls::ClientConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into());
     let config =
@@ -126,11 +132,24 @@ fn encode_client_hello(host: &str) -> Vec<u8> {
 #[test]
 fn provider_within_a_subnet_is_reached_directly_only_at_its_port_and_during_a_login() {
     require_lab!();
+    check_provider_within_subnet("2");
+}
+
+#[test]
+fn provider_within_a_subnet_is_reached_with_a_strict_rp_filter() {
+    require_lab!();
+    check_provider_within_subnet("1");
+}
+
+fn check_provider_within_subnet(rp_filter: &str) {
     let (deployment, client) = start_site();
     let provider = deployment.lab.add_host("provider").unwrap();
     crate::targets::serve_dns(&client, "127.0.0.1", |_, is_ipv4| Some((0, [10, 20, 0, 9].repeat(is_ipv4.into()))));
     let (_helper, state_directory) = (start_helper(&client), client.get_state_directory());
     add_office_address(&client, &provider, "10.20.0.9");
+    set_rp_filter(&client, rp_filter);
+    let list_settings = || read_output(client.host.command("sh").args(["-ec", "ip rule; ip -4 route show table all"]));
+    let settings = list_settings();
     let [listener, _other_listener, service_listener] = [443, 444, 80].map(|it| listen_on_all_addresses(&provider, it));
     for host in ["login.plant.example", "sso.other.example", "10.20.0.9"] {
         assert!(connect_to_host(&client, "10.20.0.9", 443).is_err(), "{host}");
@@ -145,12 +164,22 @@ fn provider_within_a_subnet_is_reached_directly_only_at_its_port_and_during_a_lo
         }
         let (mut browser, hello) = (connect_to_host(&client, host, 443).unwrap(), encode_client_hello(host));
         browser.write_all(&hello).unwrap();
-        let ((mut server, _), mut received) = (listener.accept().unwrap(), vec![0; hello.len()]);
+        listener.set_nonblocking(true).unwrap();
+        let mut accepted = None;
+        wait_until("the provider has a connection", || {
+            accepted = listener.accept().ok();
+            accepted.is_some()
+        });
+        let ((mut server, _), mut received) = (accepted.unwrap(), vec![0; hello.len()]);
         server.read_exact(&mut received).unwrap();
         assert_eq!(received, hello, "{host}");
         assert!(connect_to_host(&client, "10.20.0.9", 444).is_err(), "{host}");
+        let route = read_output(client.host.command("ip").args(["route", "get", "10.20.0.9", "from", "10.99.0.1"]));
+        assert!(is_captured(&client, "10.20.0.9") && route.contains("dev weir0"), "{route}");
+        server.write_all(b"x").and_then(|()| browser.read_exact(&mut [0])).unwrap();
         drop(login);
         assert_reset(&mut browser);
+        wait_until("the rules and routes are as they were", || list_settings() == settings);
     }
     // A stream is preferred, and the port of a service leads outside the device only if that stream is refused.
     add_site_hosts(&deployment, &[("provider", "10.20.0.9")]);
@@ -210,23 +239,30 @@ fn address_of_a_proxy_stays_outside_the_device_while_a_link_uses_it() {
 #[test]
 fn client_without_a_link_finds_its_kdc_by_srv_records() {
     require_lab!();
-    check_proxy_ticket(true);
+    check_proxy_ticket(true, "2");
 }
 
 #[test]
 fn client_without_a_link_gets_its_proxy_ticket_from_a_kdc_that_is_a_service() {
     require_lab!();
-    check_proxy_ticket(false);
+    check_proxy_ticket(false, "2");
+}
+
+#[test]
+fn client_gets_its_proxy_ticket_from_a_kdc_within_a_subnet_with_a_strict_rp_filter() {
+    require_lab!();
+    check_proxy_ticket(false, "1");
 }
 
 /// With `uses_srv_records`, only the domain's DNS names the KDC, and the service has the whole domain.
-fn check_proxy_ticket(uses_srv_records: bool) {
+fn check_proxy_ticket(uses_srv_records: bool, rp_filter: &str) {
     let (deployment, mut client) = start_site();
     let office = deployment.lab.add_host("office").unwrap();
     let IpAddr::V4(office_address) = office.get_address() else { panic!("the office has no IPv4 address") };
     mount_unpacked_programs(&office, deployment.directory());
     let script = "samba-tool spn add -s /run/smb.conf HTTP/proxy.corp.example 'dc$'";
     add_office_address(&client, &office, "10.20.0.88");
+    set_rp_filter(&client, rp_filter);
     // The domain's DNS has this address for its controller.
     read_output(office.command("ip").args(["address", "add", "192.0.2.1", "dev", "lo"]));
     read_output(client.host.command("ip").args(["route", "add", "192.0.2.1", "via", "10.99.0.2"]));
