@@ -5,7 +5,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    pac::{SYSTEM_PAC_URL, has_desktop, parse_url},
+    pac::{SYSTEM_PAC_URL, has_desktop, parse_url, redact_url},
     proxy::Proxy,
 };
 
@@ -129,10 +129,14 @@ impl DialerConfig {
 impl fmt::Debug for DialerConfig {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let proxy = self.proxy.as_deref().map(|url| url.rsplit_once('@').map_or(url, |(_credentials, host)| host));
+        let pac_url = self.pac_url.as_deref().map(|text| match text {
+            "" | SYSTEM_PAC_URL => text.into(),
+            _ => parse_url(text).map_or("invalid".into(), |url| redact_url(&url)),
+        });
         formatter
             .debug_struct("DialerConfig")
             .field("proxy", &proxy)
-            .field("pac_url", &self.pac_url)
+            .field("pac_url", &pac_url)
             .field("no_proxy", &self.no_proxy)
             .field("mode", &self.mode)
             .field("congestion_control", &self.congestion_control)

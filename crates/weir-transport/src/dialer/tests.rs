@@ -258,3 +258,24 @@ fn the_configuration_is_validated_and_hides_passwords() {
     #[cfg(target_os = "linux")]
     assert!(matches!(get_error("congestion_control = 'unknown'"), ConfigError::CongestionControl { .. }));
 }
+
+#[tokio::test]
+async fn pac_errors_omit_the_tokens_of_a_url_and_of_its_redirect() {
+    use tokio::io::AsyncWriteExt;
+
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap();
+    let pac_url = Some(format!("http://secret@{address}/proxy.pac?token=secret#secret"));
+    let config = DialerConfig { pac_url, ..DialerConfig::default() };
+    let (dialer, target) = (Dialer::new(&config).unwrap(), parse_address("relay.test:443"));
+    let send_redirect = async {
+        let (mut socket, _) = listener.accept().await.unwrap();
+        let response = b"HTTP/1.0 302 Found\r\nLocation: ftp://ada:secret@a.test/a.pac?token=secret\r\n\r\n";
+        socket.write_all(response).await.unwrap();
+        socket
+    };
+    let (result, _socket) = tokio::join!(dialer.pac_file.as_ref().unwrap().find_routes(&target), send_redirect);
+    let (url, reason) = (format!("http://{address}/proxy.pac"), "it redirects to ftp://a.test/a.pac".into());
+    assert_eq!(result, Err(DialError::PacFile { url, reason }));
+    assert!(!format!("{config:?}").contains("secret"), "{config:?}");
+}

@@ -27,6 +27,11 @@ pub fn parse_url(text: &str) -> Option<Url> {
     url.filter(|url| ["http", "https", "file"].contains(&url.scheme()) && url.password().is_none())
 }
 
+/// Formats `url` for messages and logs, without the userinfo, query and fragment, which may hold a token.
+pub fn redact_url(url: &Url) -> String {
+    format!("{}{}", &url[..Position::BeforeUsername], &url[Position::BeforeHost..Position::AfterPath])
+}
+
 impl PacFile {
     pub(super) async fn download_script(&self, mut url: Url) -> io::Result<String> {
         if url.scheme() == "file" {
@@ -39,7 +44,8 @@ impl PacFile {
         }
         for _ in 0..=MAX_REDIRECT_COUNT {
             let address = url.host().zip(url.port_or_known_default()).filter(|_| url.scheme().starts_with("http"));
-            let (host, port) = address.ok_or_else(|| io::Error::other(format!("it redirects to {url}")))?;
+            let (host, port) =
+                address.ok_or_else(|| io::Error::other(format!("it redirects to {}", redact_url(&url))))?;
             let address = Address { host: host.to_owned(), port };
             let stream = TcpStream::connect(&self.resolver.resolve(&address, super::LOAD_TIMEOUT).await?[..]).await?;
             let response = match url.scheme() {

@@ -22,7 +22,7 @@ use tokio::{
 use url::Url;
 
 pub use self::{
-    download::{decode_text, parse_url},
+    download::{decode_text, parse_url, redact_url},
     runner::{enable_pac_processes, serve_pac_process},
     script::{Evaluation, run_script},
     system::has_desktop,
@@ -151,7 +151,7 @@ impl PacFile {
 
 fn report_failure(url: &Url, reason: impl ToString) -> DialError {
     let reason = reason.to_string().lines().next().unwrap_or_default().chars().take(300).collect();
-    let error = DialError::PacFile { url: url.to_string(), reason };
+    let error = DialError::PacFile { url: redact_url(url), reason };
     tracing::debug!(event = "pac_failed", %error);
     error
 }
