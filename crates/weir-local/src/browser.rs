@@ -82,6 +82,8 @@ pub struct ProxiedNames {
     is_device: bool,
     /// The device leaves these to the access network, even if a service covers them.
     uncaptured_hosts: Arc<std::collections::BTreeSet<String>>,
+    /// Whether the device also captures the services' host names that have no dot.
+    captures_single_labels: bool,
 }
 
 impl ProxiedNames {
@@ -91,12 +93,17 @@ impl ProxiedNames {
             groups: client.get_groups(),
             is_device: false,
             uncaptured_hosts: Arc::default(),
+            captures_single_labels: false,
         }
     }
 
     #[cfg(target_os = "linux")]
-    pub fn for_device(client: &Client, uncaptured_hosts: Arc<std::collections::BTreeSet<String>>) -> Self {
-        Self { is_device: true, uncaptured_hosts, ..Self::new(client) }
+    pub fn for_device(
+        client: &Client,
+        uncaptured_hosts: Arc<std::collections::BTreeSet<String>>,
+        captures_single_labels: bool,
+    ) -> Self {
+        Self { is_device: true, uncaptured_hosts, captures_single_labels, ..Self::new(client) }
     }
 
     /// Returns the service that the browser loads `host` and `port` from.
@@ -109,7 +116,8 @@ impl ProxiedNames {
         let listed = self.directory.find_host(&destination).ok()?.cloned();
         // The access network may answer a bare name, and may have an address that a service's subnet has too.
         if self.is_device {
-            let is_captured = host.contains('.') && !self.uncaptured_hosts.contains(destination.host());
+            let is_captured = (self.captures_single_labels || host.contains('.'))
+                && !self.uncaptured_hosts.contains(destination.host());
             return listed.filter(|_| destination.get_address().is_none() && is_captured);
         }
         if let Some(address) = destination.get_address() {
@@ -290,8 +298,8 @@ mod tests {
 
     fn create_directory() -> Directory {
         let mut contents = Contents::default();
-        for (name, host) in [("git.paris", "git.corp.example:80"), ("wiki", "wiki.corp.example:443")] {
-            let (site, hosts) = ("site".parse().unwrap(), vec![host.parse().unwrap()]);
+        for (name, hosts) in [("git.paris", "git.corp.example:80 intranet:80"), ("wiki", "wiki.corp.example:443")] {
+            let (site, hosts) = ("site".parse().unwrap(), hosts.split(' ').map(|it| it.parse().unwrap()).collect());
             contents.services.insert(name.parse().unwrap(), Service { hosts, ..Service::new(site, 80, Vec::new()) });
         }
         Authority::new(SigningKey::from([1; 32]), Vec::new()).sign_directory(contents, 1, 0, 0)
@@ -303,6 +311,7 @@ mod tests {
             groups: Vec::new(),
             is_device: false,
             uncaptured_hosts: Arc::default(),
+            captures_single_labels: false,
         };
         scan_request(headers, allowed_hosts, Some(&names))
     }
@@ -350,6 +359,7 @@ mod tests {
             groups: Vec::new(),
             is_device: true,
             uncaptured_hosts: Arc::default(),
+            captures_single_labels: false,
         };
         for (headers, expected) in [
             ("Host: git.paris.weir\r\nOrigin: http://wiki.weir", true),
@@ -359,6 +369,22 @@ mod tests {
             ("Host: git.corp.example\r\nOrigin: http://wiki", false),
         ] {
             assert_eq!(scan_request(headers, &[], Some(&names)).is_ok(), expected, "{headers}");
+        }
+    }
+
+    #[test]
+    fn device_trusts_a_single_label_host_only_while_it_is_captured() {
+        for captures_single_labels in [false, true] {
+            let (directory, groups, uncaptured_hosts) = (create_directory().into(), Vec::new(), Arc::default());
+            let names = ProxiedNames { directory, groups, is_device: true, uncaptured_hosts, captures_single_labels };
+            for (headers, expected) in [
+                ("Host: intranet", captures_single_labels),
+                ("Host: git.corp.example\r\nOrigin: http://intranet", captures_single_labels),
+                ("Host: intranet\r\nOrigin: http://wiki", false),
+                ("Host: portal", false),
+            ] {
+                assert_eq!(scan_request(headers, &[], Some(&names)).is_ok(), expected, "{headers}");
+            }
         }
     }
 

@@ -53,13 +53,14 @@ impl DeviceGateway {
         socket: TcpStream,
         application_address: SocketAddr,
         uncaptured_hosts: Arc<BTreeSet<String>>,
+        captures_single_labels: bool,
     ) -> Result<Attached, AttachError> {
         let target = Target::new(service, destination, b"");
         let tunnel = Tunnel { target, socket, initial_data: Vec::new(), success_reply: Vec::new() };
         self.gateway
             .attach_with_names(
                 tunnel,
-                Some(ProxiedNames::for_device(self.client(), uncaptured_hosts)),
+                Some(ProxiedNames::for_device(self.client(), uncaptured_hosts, captures_single_labels)),
                 Some(application_address),
                 Default::default(),
             )

@@ -45,6 +45,16 @@ pub async fn serve_attempt(session: Arc<DeviceContext>, attempt: Attempt) {
     }
 }
 
+/// The helper reports an error if the resolver bypasses it for a name without a dot. That of release 0.3.0 does not.
+fn captures_single_labels(session: &DeviceContext) -> bool {
+    let has_single_label = session.bypass.router.names.read().find_single_label().is_some();
+    let is_active = {
+        let state = session.network.borrow();
+        state.is_configured && state.error.is_none()
+    };
+    has_single_label && is_active && weir_transport::tun_bypass::has_uncaptured_servers()
+}
+
 async fn open_stream(session: &DeviceContext, attempt: Attempt) -> io::Result<()> {
     if !session.gateway.allows_socket(attempt.key.local, attempt.key.remote) {
         return Err(io::Error::other("the socket belongs to another user"));
@@ -58,7 +68,11 @@ async fn open_stream(session: &DeviceContext, attempt: Attempt) -> io::Result<()
         Ok(service) => {
             let (socket, local) = (open_mirror(session, attempt).await?, attempt.key.local);
             let uncaptured_hosts = session.bypass.infrastructure_hosts.lock().clone();
-            match session.gateway.attach_socket(service, destination, socket, local, uncaptured_hosts).await {
+            match session
+                .gateway
+                .attach_socket(service, destination, socket, local, uncaptured_hosts, captures_single_labels(session))
+                .await
+            {
                 Ok(_) => return Ok(()),
                 Err(AttachError { reason, socket: socket @ Some(_), report: None }) => {
                     (io::Error::other(reason), socket)

@@ -364,6 +364,25 @@ fn another_user_and_a_foreign_page_are_refused() {
 }
 
 #[test]
+fn browser_loads_a_listed_host_without_a_dot() {
+    require_lab!();
+    let (deployment, client) = start_site();
+    add_site_hosts(&deployment, &[("intranet", "10.20.0.2")]);
+    let (_helper, listener) = (start_helper(&client), listen_on_all_addresses(&deployment.connector.host, 80));
+    add_services(&deployment, "[[service]]\nname = 'web'\nsite = 'site'\nport = 80\nhosts = ['intranet']\n");
+    wait_until("the name is captured", || resolve_name(&client, "intranet").is_some());
+    let send_request = |headers: &str| {
+        let (mut browser, service) = open_connection(&client, "intranet", &listener);
+        write!(browser, "POST / HTTP/1.1\r\nUser-Agent: Mozilla/5.0\r\n{headers}\r\n\r\n").unwrap();
+        (&service).read(&mut [0]).is_ok()
+    };
+    wait_until("the request is allowed", || send_request("Host: intranet\r\nOrigin: http://intranet"));
+    for headers in ["Host: intranet\r\nOrigin: http://portal", "Host: web"] {
+        assert!(!send_request(headers), "{headers}");
+    }
+}
+
+#[test]
 fn routes_follow_the_policy_and_spare_the_local_network() {
     require_lab!();
     let (deployment, client) = start_site();
