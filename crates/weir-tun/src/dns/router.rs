@@ -113,6 +113,10 @@ impl Responder for RouterEndpoint {
         if is_unknown && !is_listed && !self.is_uncaptured && router.names.read().has_parent_domain(&query.name) {
             reply = router.query_client(request, is_udp, deadline).await.filter(is_answer).or(reply);
         }
+        // Over TCP, glibc takes any reply as final, and tries its next server only if the connection closes.
+        if reply.is_none() && !is_udp && self.server_index.is_some() {
+            return None;
+        }
         // No server was reachable. systemd-resolved would keep a SERVFAIL after the network has returned.
         Some(reply.unwrap_or_else(|| query.reply_without_records(RCODE::Refused)))
     }

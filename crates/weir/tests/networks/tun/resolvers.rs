@@ -1,6 +1,8 @@
 //! Only Weir answers a service's name, and every other name gets the answer that it gets without the device.
 
 use std::{
+    io::{Read, Write},
+    net::{TcpListener, UdpSocket},
     sync::{Arc, Mutex},
     thread,
     time::Duration,
@@ -96,6 +98,38 @@ fn random_resolv_conf_gives_other_names_the_same_answers() {
     }
     helper.send_signal(Signal::KILL);
     wait_until("the file is as it was", || Some(&read_resolv_conf(&client)) == layouts.last());
+}
+
+#[test]
+fn tcp_resolver_tries_its_next_server_after_an_unreachable_one() {
+    require_lab!();
+    let (_deployment, client) = start_site();
+    start_hotel_dns(&client);
+    let (listener, upstream) =
+        client.host.run(|| (TcpListener::bind("127.0.0.1:53").unwrap(), UdpSocket::bind("127.0.0.1:0").unwrap()));
+    let upstream = Arc::new(Mutex::new(upstream));
+    thread::spawn(move || {
+        for mut socket in listener.incoming().flatten() {
+            let (upstream, mut length, mut buffer) = (upstream.clone(), [0; 2], [0; 512]);
+            thread::spawn(move || -> io::Result<()> {
+                loop {
+                    socket.read_exact(&mut length)?;
+                    let query = &mut buffer[..u16::from_be_bytes(length).into()];
+                    socket.read_exact(query)?;
+                    let upstream = upstream.lock().unwrap();
+                    upstream.send_to(query, "127.0.0.1:53")?;
+                    let size = upstream.recv(&mut buffer)?;
+                    socket.write_all(&[&(size as u16).to_be_bytes(), &buffer[..size]].concat())?;
+                }
+            });
+        }
+    });
+    // 127.0.0.6 has no server.
+    write_resolv_conf(&client, b"nameserver 127.0.0.6\nnameserver 127.0.0.1\noptions use-vc\n");
+    assert_eq!(resolve_other_names(&client), OTHER_NAMES.map(|_| Some(HOTEL_ADDRESS.into())));
+    let _helper = start_helper(&client);
+    assert!(is_synthetic(resolve_name(&client, SERVICE_NAMES[0])));
+    assert_eq!(resolve_other_names(&client), OTHER_NAMES.map(|_| Some(HOTEL_ADDRESS.into())));
 }
 
 #[test]
