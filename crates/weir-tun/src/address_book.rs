@@ -2,7 +2,7 @@
 
 use std::{
     collections::HashMap,
-    fs::OpenOptions,
+    fs::{File, OpenOptions},
     hash::{DefaultHasher, Hasher},
     io::{self, Write},
     net::Ipv4Addr,
@@ -12,11 +12,14 @@ use std::{
 };
 
 use parking_lot::Mutex;
+use rustix::fs::{FallocateFlags, fallocate};
 
 use crate::Pool;
 
 /// Names that only a wildcard covers may fill this part of the pool. The rest stays for the listed ones.
 const MAX_WILDCARD_PERCENT: usize = 90;
+/// Bytes that each load allocates beyond the end of the file, so that about 5,000 more entries fit on a full disk.
+const RESERVED_SIZE: u64 = 256 << 10;
 
 /// Its file has a line `ADDRESS NAME;` for each entry, and only grows. A program can hold an address only until the next
 /// boot, so the file needs no `fsync`.
@@ -50,7 +53,16 @@ impl AddressBook {
                 book.insert_entry(address, name);
             }
         }
+        // The existing entries are usable without the reserve.
+        let reserve_space = |file| Ok(fallocate(file, FallocateFlags::KEEP_SIZE, bytes.len() as u64, RESERVED_SIZE)?);
+        if let Err(error) = book.open_file().and_then(reserve_space) {
+            tracing::debug!(event = "tun_space_not_reserved", %error);
+        }
         Ok(book)
+    }
+
+    fn open_file(&self) -> io::Result<File> {
+        OpenOptions::new().create(true).append(true).mode(0o600).open(&self.path)
     }
 
     fn insert_entry(&self, address: Ipv4Addr, name: &str) {
@@ -95,8 +107,7 @@ impl AddressBook {
         let address = address.flatten().ok_or_else(|| {
             io::Error::other(format!("{} has no free address; delete {} and reboot", self.pool, self.path.display()))
         })?;
-        let mut file = OpenOptions::new().create(true).append(true).mode(0o600).open(&self.path)?;
-        file.write_all(format!("\n{address} {name};").as_bytes())?;
+        self.open_file()?.write_all(format!("\n{address} {name};").as_bytes())?;
         self.insert_entry(address, name);
         Ok(address)
     }

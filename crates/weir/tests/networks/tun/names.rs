@@ -257,3 +257,34 @@ fn name_that_its_site_cannot_confirm_fails_for_both_address_families() {
     deployment.connector.send_signal(Signal::CONT);
     wait_until("the site confirms the name", || query_codes() == [0, 0]);
 }
+
+#[test]
+fn new_names_resolve_after_the_disk_has_filled() {
+    require_lab!();
+    let (_deployment, client) = start_site();
+    let script = "mkdir disk; mount -t tmpfs -o size=1m tmpfs disk; ln -s ../disk/addresses state/tun-addresses";
+    read_output(client.create_host_command("sh").args(["-ec", script]));
+    let _helper = start_helper(&client);
+    let error = read_error(client.create_host_command("cp").env("LC_ALL", "C").args(["/dev/zero", "disk/filler"]));
+    assert!(error.contains("No space left"), "{error}");
+    // Together they exceed one block of the file.
+    let names = (0..60).map(|index| format!("{index:060}.plant.example"));
+    for name in names.chain(["app.weir".into(), "app.corp.example".into()]) {
+        assert!(is_synthetic(resolve_name(&client, &name)), "{name}");
+    }
+    assert!(read_output(client.create_host_command("cat").arg("disk/addresses")).ends_with(" app.corp.example;"));
+}
+
+/// Open limit: no space can be reserved, and an address that is not saved could later mean another name.
+#[test]
+fn new_name_fails_if_the_disk_was_full_before_the_first_start() {
+    require_lab!();
+    let (_deployment, client) = start_site();
+    let script = "mkdir disk; mount -t tmpfs -o size=1m tmpfs disk; ln -s ../disk/addresses state/tun-addresses
+                  cp /dev/zero disk/filler || true";
+    read_output(client.create_host_command("sh").args(["-ec", script]));
+    let _helper = start_helper(&client);
+    assert_eq!(resolve_name(&client, "app.weir"), None);
+    read_output(client.create_host_command("rm").arg("disk/filler"));
+    assert!(is_synthetic(resolve_name(&client, "app.weir")));
+}
