@@ -29,8 +29,22 @@ No test showed it. `scenarios/access-link.toml` did, as `hotel-loss-3`, and swit
 | 0.3 s, and a fast transfer in either direction excludes it | 1 of 12 |
 | **0.7 s, and that** | 0 of 16, at 58 to 142 ms |
 
-The seeds in the first table were not counted again. A session without a transfer, whose streams write in turn on a lossy link, can still start the overload through its unanswered messages. That was not run.
+The seeds in the first table were not counted again.
+
+**The count of unanswered messages still took loss for an overload.** It needed no queue of 0.7 s. Three streams that write every 25 ms have 32 messages unanswered behind one retransmission.
+Such a count now only starts the batches, until its oldest message is 0.7 s late too.
+
+Simulator. The middle columns are median p99 round trips in ms of eight seeds, on the hotel link with 3% loss. The last counts new seeds at 128 kbit/s, with 2, 3 and 5 streams.
+
+| The count starts an overload | 3 streams | 5 streams | Seeds of 192 with an interruption |
+|---|---|---|---|
+| Always | 627 | 1,441 | 9 |
+| Only while the session sends no copies | 165 | 410, and over 1,300 in three seeds | Not run |
+| Once no subflow has answered for 0.35 s | 165 | 255; with bursty loss over 1,500 in two seeds | Not run |
+| **Once the oldest message is 0.7 s late** | 165 | 255 | 6, with [the other fix of copies](reply-stops-copies.md) |
+
+Deleting that path, or the whole overload rule, cured the lossy link too, and failed this bug's first test.
 
 **Still open.** 30 such streams, which offer four times the link's rate, interrupt streams in half of the seeds during their first seconds. The first flight of a paced lane takes the interactive connection, and overflows a queue of six packets. 64 opens with data are unchanged.
 
-**Test.** `slow_ports::small_writes_at_128_kbit_s_rarely_interrupt_a_stream`.
+**Tests.** `slow_ports::small_writes_at_128_kbit_s_rarely_interrupt_a_stream`, `rate_control::access_link::random_loss_is_not_taken_for_an_overload_by_small_writes`.

@@ -2,7 +2,7 @@
 //!
 //! The decision covers the stream's whole backlog. It is made again when that grows, and when the link pulls.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use super::{
     INTERACTIVE, MAX_COPY_SIZE, Session,
@@ -165,11 +165,11 @@ impl Engine {
         }
         let size = stream.send.count_unassigned_bytes();
         let is_alone = std::mem::replace(&mut budget.last_writer_index, stream.id.index) == stream.id.index;
-        let is_crowded = !is_alone && !is_sparse && !was_held && session.is_crowded(now);
-        let budget = &mut session.interactive_allowance;
-        if is_crowded {
-            budget.pacer.saturate();
+        if !is_alone && !is_sparse && !was_held && session.is_crowded(now) {
+            let unanswered_age = session.preferred().map_or(Duration::ZERO, |it| it.get_unanswered_age(now));
+            session.interactive_allowance.pacer.saturate(unanswered_age);
         }
+        let budget = &mut session.interactive_allowance;
         if has_paced_backlog || !budget.pacer.is_active() || size > MAX_HELD_SIZE {
             let is_allowed = !has_paced_backlog && (is_sparse || !budget.pacer.is_active());
             session.assign_backlog(now, stream, is_allowed);

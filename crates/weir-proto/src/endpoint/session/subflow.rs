@@ -171,9 +171,10 @@ impl Subflow {
         self.rtt.smoothed > self.get_queued_rtt()
     }
 
-    /// Whether the latest reply has met a queue that is longer than the hosts' delays.
+    /// Whether the latest reply has met a queue that is longer than the hosts' delays, and than a quarter of `base_rtt`.
+    /// On a long path, the start of any paced reply queues less than that.
     pub fn has_short_queue(&self) -> bool {
-        self.latest_rtt > self.base_rtt + MIN_TIMEOUT_MARGIN
+        self.latest_rtt > self.base_rtt + MIN_TIMEOUT_MARGIN.max(self.base_rtt / 4)
     }
 
     fn get_queued_rtt(&self) -> Duration {

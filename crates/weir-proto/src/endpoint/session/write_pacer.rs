@@ -131,9 +131,10 @@ impl WritePacer {
         }
     }
 
-    /// Acts as if a sample had shown a long queue.
-    pub fn saturate(&mut self) {
-        (self.interval, self.is_saturated) = (self.interval.max(MAX_INTERVAL), true);
+    /// Starts the longest interval without a sample, while the oldest message has been unanswered for `unanswered_age`.
+    pub fn saturate(&mut self, unanswered_age: Duration) {
+        self.interval = self.interval.max(MAX_INTERVAL);
+        self.is_saturated |= unanswered_age.as_secs_f64() - self.base_rtt > MIN_OVERLOAD_DELAY;
     }
 
     /// Whether small writes have recently overloaded the lane, as of the last sample. Copies would multiply that load.
@@ -240,7 +241,7 @@ mod tests {
                 now = now + Duration::from_millis(100);
                 pacer.record_paced_delivery(now, size);
             }
-            pacer.saturate();
+            pacer.saturate(Duration::from_secs(1));
             assert_eq!(pacer.record_demand(now, 3000), expected_overload, "size = {size}");
         }
     }

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use weir_directory::Role;
 use weir_proto::wire::{Frame, Item, read_item};
-use weir_sim::{DrawnLink, Expectation, Failure, LinkConfig, LinkLocation, LoadTrial, StreamPlan, TcpAlgorithm};
+use weir_sim::{
+    DrawnLink, Expectation, Failure, LinkConfig, LinkLocation, LoadTrial, Source, StreamPlan, TcpAlgorithm,
+};
 
 use super::{check_values, get_added_p99_ms};
 use crate::support::*;
@@ -81,6 +83,52 @@ fn random_loss_on_a_long_path_costs_a_typists_transfer_little() {
     let results: Vec<_> = (0..16).map(|seed| run_trial(seed).unwrap()).collect();
     check_values(&results, |it| it.goodput_share, 0.69..1.0, 0.55..1.0);
     check_values(&results, get_added_p99_ms, 0.0..170.0, 0.0..1500.0);
+}
+
+/// A page's replies are no slow transfer on a crowded link. Without copies, the added p99 is an RTT.
+#[test]
+fn replies_on_a_lossy_long_path_leave_a_typist_its_copies() {
+    let link = "rate=2 delay=350 queue=1000 loss=0.005".parse().unwrap();
+    let run_trial = |seed| {
+        let mut trial = LoadTrial::new(DrawnLink { downlink: link, uplink: link, is_upload: false }, seed);
+        (trial.download_count, trial.seconds) = (0, 120);
+        trial.run().unwrap()
+    };
+    check_values(&(0..8).map(run_trial).collect::<Vec<_>>(), get_added_p99_ms, 0.0..250.0, 0.0..1500.0);
+}
+
+/// Returns the p99 round trip of one of `stream_count` streams that each write 64 bytes every 25 ms.
+fn measure_small_writes(link: &str, stream_count: u64, has_transfer: bool, seed: u64) -> Result<Duration, Failure> {
+    let (mut simulation, client) = start_simulation(create_topology(6), seed)?;
+    (simulation.expectation, simulation.steps_per_conservation_check) = (Expectation::Safety, 10_000);
+    simulation.update_port(client, |_| link.parse().unwrap());
+    let source = Source::Periodic { size: 64, interval: millis(25), count: 10_000 };
+    let plan = StreamPlan::new(client, 0, source, Source::Echo);
+    let start_stream = |index| simulation.add_stream(StreamPlan { start_delay: millis(7 * index), ..plan.clone() });
+    let streams: Vec<_> = (0..stream_count).map(start_stream).collect();
+    simulation.run_for(seconds(10))?;
+    simulation.reset_latencies(streams[0]);
+    if has_transfer {
+        let plan = if seed.is_multiple_of(2) { StreamPlan::download } else { StreamPlan::upload };
+        simulation.add_stream(plan(client, 0, 1 << 30));
+    }
+    simulation.run_for(seconds(20))?;
+    Ok(Duration::from_micros(simulation.get_stream(streams[0]).latency_micros.value_at_quantile(0.99)))
+}
+
+/// An overload stops the copies, and the median of these p99s is then 0.6 to 1.5 s.
+#[test]
+fn random_loss_is_not_taken_for_an_overload_by_small_writes() -> TestResult {
+    for link in ["rate=5 delay=40 queue=500 loss=0.03", "rate=5 delay=40 queue=500 loss=0.03 loss_burst=20"] {
+        for (stream_count, has_transfer) in [(1, true), (1, false), (4, false)] {
+            let latencies = (20..27).map(|seed| measure_small_writes(link, stream_count, has_transfer, seed));
+            let mut latencies = latencies.collect::<Result<Vec<_>, _>>()?;
+            latencies.sort();
+            let median = latencies[latencies.len() / 2];
+            assert!(median < millis(450), "{link}, {stream_count} streams, transfer: {has_transfer}: {latencies:?}");
+        }
+    }
+    Ok(())
 }
 
 /// The lost flight needs retransmission timeouts, which closed the link in one seed of five.
