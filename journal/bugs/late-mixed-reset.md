@@ -13,7 +13,7 @@ An entry relay does not know a connector's release, so a new client with an old 
 
 **The reverse case lost streams.** The same tester found that a new connector dated an old relay's `ClientSilent` 4 s back, and reset 12 of 24 streams in an outage of 2.7 s with that lease.
 `ClientSilent` alone has its old meaning again, and `ClientOverdue` precedes one that was sent at the deadline. An old relay further along drops that, which can also make the reset 0.3 s late.
-The test above covers the date.
+The test above covers the date, and `failure::silence::known_issues` has the late reset as an expected failure.
 
 **On real processes,** at be403150 beside a4364f9b, with a lease of 5 s:
 

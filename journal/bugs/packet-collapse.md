@@ -42,6 +42,7 @@ interruptions. A second tester added 80 ms of jitter and 16 light transfers, and
 So the delay must now stand at 300 ms and vary by 150. That case then refused none, in one run. In the test's seeds this still builds 1.6 hops per circuit instead of 2.3, but has as many interruptions as no marks: 3,277.
 A longer route that exceeded both values was then still taken for a queue for up to 20 minutes, the time for which a relay remembers a link's normal RTT.
 A queue is now measured from the lowest delay of the last 30 to 60 s, which bounds that to a minute. In its first minute, such a route and a queue give the relay the same pongs.
+On real processes, 70 s after routes had become 350 to 650 ms longer, 0 of 1,600 opens were refused instead of 773, in one run each.
 The cost is that a longer overload is marked only while its queue is 300 ms above its own recent lowest.
 
 **On real hosts** the gain is [not shown](../beyond-target.md#do-the-marks-help-on-real-hosts).

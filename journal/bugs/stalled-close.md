@@ -24,8 +24,10 @@ a connector that was killed while all of its relays paused for 1.6 s had no rese
 
 A connector that is killed during one relay's pause of 1.2 to 3 s is reset after 4.1 to 4.6 s, by the other relays' reports. With a pause of 4 s, which ends just as the client decides, 2 of 8 runs took 5.7 s.
 
+On real processes, a kill 0.3 s into a pause of 1.6 s now resets 9 of 9 streams after 5.4 to 5.5 s, and the first case still loses 0 of 9.
+
 **What cannot be fixed.** If all relays were stalled, the 5 s count from their return: a kill at the stall's start and a proxy's restart at its end leave the same bytes in their sockets.
 After a stall of 18 s they publish no loss, because a running connector closes links that are silent for 20 s.
 
 **Tests.** In the simulator's `failure::evidence`: `a_close_that_has_waited_for_a_paused_relay_resets_no_stream`, the two that start with `a_connector_that_is_killed_during_a_pause`,
-and the two that end in `at_the_end_of_a_pause_of_all_relays`.
+and the two that end in `at_the_end_of_a_pause_of_all_relays`. Its `known_issues` has the long stall.

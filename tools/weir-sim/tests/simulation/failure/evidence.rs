@@ -380,6 +380,21 @@ mod known_issues {
         assert_complete_after_recovery(&mut simulation, "8 s of closed links").unwrap();
     }
 
+    /// A running connector would have closed its links too. See `journal/bugs/stalled-close.md`.
+    #[test]
+    #[should_panic(expected = "has no reset")]
+    fn a_connector_that_is_killed_during_a_pause_of_25_seconds_of_all_relays_resets_after_their_return() {
+        let (mut simulation, client) = start_workload(create_topology(6), create_access_link(), 1).unwrap();
+        let topology = simulation.topology();
+        let (connector, relays) = (topology.select_hosts(Role::Connector)[0], topology.select_hosts(Role::Relay));
+        inject_faults(&mut simulation, &relays, Fault::Pause).unwrap();
+        simulation.schedule_fault(seconds(1), Fault::Crash(connector));
+        simulation.run_for(seconds(25)).unwrap();
+        inject_faults(&mut simulation, &relays, Fault::Recover).unwrap();
+        simulation.run_for(seconds(20)).unwrap();
+        assert!(list_outcomes(&simulation, client).iter().all(Option::is_some), "a stream has no reset");
+    }
+
     /// See `journal/bugs/partition-delay.md`.
     #[test]
     fn a_client_finds_the_only_connected_region_within_10_seconds() {

@@ -185,23 +185,28 @@ fn a_client_behind_a_queue_of_seconds_refuses_no_open_as_offline() -> TestResult
     Ok(())
 }
 
+/// Drops a notice, as a node of an earlier release does that does not know it.
+fn create_notice_filter(dropped: Notice) -> weir_sim::Interceptor {
+    Box::new(move |_, record| {
+        let (mut scratch, mut output) = (record.clone(), Vec::new());
+        let mut rest = scratch.as_mut_slice();
+        while !rest.is_empty() {
+            let start = record.len() - rest.len();
+            let item = read_item(&mut rest).unwrap();
+            if !matches!(item, Item::Frame(Frame::Notice { notice, .. }) if notice == dropped) {
+                output.extend(&record[start..record.len() - rest.len()]);
+            }
+        }
+        Vec::from_iter((!output.is_empty()).then_some(output))
+    })
+}
+
 /// A connector of release 0.3.0 resets a stream with the shortest lease 1.3 s after `ClientSilent`.
 #[test]
 fn the_silence_of_a_client_without_keep_while_silent_reaches_its_connector_within_3500_ms() -> TestResult {
     for seed in 0..12 {
         let (mut simulation, client) = start_simulation(create_strict_topology(6), seed)?;
-        simulation.interceptor = Some(Box::new(|_, record| {
-            let (mut scratch, mut output) = (record.clone(), Vec::new());
-            let mut rest = scratch.as_mut_slice();
-            while !rest.is_empty() {
-                let start = record.len() - rest.len();
-                let item = read_item(&mut rest).unwrap();
-                if !matches!(item, Item::Frame(Frame::Notice { notice: Notice::KeepWhileSilent, .. })) {
-                    output.extend(&record[start..record.len() - rest.len()]);
-                }
-            }
-            Vec::from_iter((!output.is_empty()).then_some(output))
-        }));
+        simulation.interceptor = Some(create_notice_filter(Notice::KeepWhileSilent));
         let handle = simulation.add_stream(StreamPlan::keystrokes(client, 0, millis(100), 1000));
         simulation.run_for(seconds(6) + millis(90 * seed))?;
         simulation.inject_fault(Fault::Cut(client, Direction::Both))?;
@@ -213,4 +218,25 @@ fn the_silence_of_a_client_without_keep_while_silent_reaches_its_connector_withi
         assert!(!simulation.get_stream(handle).service.as_ref().unwrap().is_closed(), "seed {seed}");
     }
     Ok(())
+}
+
+mod known_issues {
+    use super::*;
+
+    /// A node of release 0.3.0 ignores `ClientOverdue`. See `journal/bugs/late-mixed-reset.md`.
+    #[test]
+    #[should_panic(expected = "is still open")]
+    fn a_connector_that_gets_no_client_overdue_resets_within_the_shortest_lease() {
+        for seed in 0..12 {
+            let (mut simulation, client) = start_simulation(create_strict_topology(6), seed).unwrap();
+            simulation.expectation = Expectation::Safety;
+            simulation.interceptor = Some(create_notice_filter(Notice::ClientOverdue));
+            let handle = simulation.add_stream(StreamPlan::keystrokes(client, 0, millis(100), 1000));
+            simulation.run_for(seconds(6) + millis(90 * seed)).unwrap();
+            simulation.inject_fault(Fault::Cut(client, Direction::Both)).unwrap();
+            simulation.run_for(seconds(5)).unwrap();
+            let end = simulation.get_stream(handle).service.as_ref().unwrap();
+            assert!(end.is_closed(), "seed {seed}: the service's connection is still open");
+        }
+    }
 }
