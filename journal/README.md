@@ -119,5 +119,6 @@ Each entry is one design decision: the problem, every option with its numbers, a
 - [The whole load on separate machines](separate-machines.md)
 - [The brief's full size with protocol 3](full-size.md)
 - [Where the time goes at full size](time-use.md)
+- [Measuring the manual's figures again](remeasurement.md)
 - [Beyond the target load](beyond-target.md)
 - [What the fixes of 0.2.0 cost](cost-of-fixes.md)
