@@ -11,7 +11,7 @@ use weir_directory::health::DEGRADED_DELAY;
 use super::TIMEOUT_CHECK_INTERVAL;
 use crate::Instant;
 
-/// Bounds how much later a session leaves a path that has failed. A silent link is still reported within 4 s.
+/// Bounds how much later a session leaves a path that has failed. A silent link is still reported by its deadline.
 const MAX_MARGIN: Duration = Duration::from_secs(1);
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const STALL_HALF_LIFE: Duration = Duration::from_secs(10);
