@@ -20,4 +20,4 @@ Found by a model, and reproduced by a model developer.
 
 **With the [log](../control-log.md).** The replica's copy has the invited names too, which `admin::offline_admin_needs_no_database` checks. Only a machine with nothing but `network-key` remains.
 
-**With only the key,** the command now presents the credential to a controller for up to 5 s, and deletes the file if that refuses the name: `admin::offline_admin_with_only_the_key_asks_a_controller_about_the_name`. With no controller either, nothing that the command can read has the names, and a recovery needs it just then. A name with a random suffix would always work, but `revoke NAME` would miss that credential. `known_issues::offline_admin_gets_no_technicians_name_from_the_key_alone` is expected to fail.
+**With only the key,** the command now presents the credential to a controller for up to 5 s, and deletes the file if that refuses the name: `admin::offline_admin_with_only_the_key_asks_a_controller_about_the_name`. With no controller either, nothing that the command can read has the names, and a recovery needs it just then. A name with a random suffix would always work, but `revoke NAME` would miss that credential. A list of names in `network-key` would not help either, since that file is copied to its safe before any name exists. `known_issues::offline_admin_gets_no_technicians_name_from_the_key_alone` is expected to fail.

@@ -1,6 +1,6 @@
 # lost-device-groups: a device whose enrollment is lost keeps withdrawn groups
 
-Status: fixed
+Status: fixed for groups, and open for two ways to end the device
 
 Found by a model tester.
 
@@ -16,6 +16,6 @@ Found by a model tester.
 
 **Cost.** One entry in the directory for each such name, whose first enrollment then changes the directory, as a re-enrollment does.
 
-**What no rule can reach.** A SCIM deletion of a user whose creation is lost carries only an id, and `revoke --device` beside another device would need the lost generation. Both take effect in the merge. Confirming each enrollment by half of the relays would close that, at 30 polls for each batch instead of 3.
+**Left.** A SCIM deletion of a user whose creation is lost carries only an id, and `revoke --device` beside another device would need the lost generation, since nodes of 0.3.0 can revoke only one generation or all below it. Both take effect in the merge. Confirming each enrollment by half of the relays would close that, at 30 polls for each batch instead of 3.
 
-**Tests.** In `merge`: `withdrawn_group_ends_for_a_device_whose_enrollment_is_lost`, `withdrawn_group_ends_for_a_lost_device_after_a_restoration_that_looks_like_a_restart` and `suspension_in_a_recovered_directory_changes_no_account`.
+**Tests.** In `merge`: `withdrawn_group_ends_for_a_device_whose_enrollment_is_lost`, `withdrawn_group_ends_for_a_lost_device_after_a_restoration_that_looks_like_a_restart` and `suspension_in_a_recovered_directory_changes_no_account`. `known_issues::revocation_ends_a_lost_device_beside_a_recorded_one` is expected to fail.

@@ -10,7 +10,9 @@ Found by the writers' model test. It was changed to accept that, which a model r
 
 **Fix.** It skips such a name.
 
-**Tests.** `merge::leaver_of_a_merged_staff_list_keeps_its_groups_for_a_reinstatement`, and `writers_model`, which is strict again:
+**Tests.** `merge::leaver_of_a_merged_staff_list_keeps_its_groups_for_a_reinstatement`, and `writers_model`, which is strict again.
+
+With faults, its seed 6 fails without the fix, and seeds 0 to 25 pass with it.
 
 | It accepted | Now |
 |---|---|

@@ -22,4 +22,6 @@ Found by a model tester.
 
 **Cost.** The downtime of a reboot or of a replaced container is a gap, and so is every restart without Linux. A container that is rolled back to before its first start, within its enrollment's boot, still looks new.
 
+**Rerun.** A connector's state was on a loop device, whose image was copied and put back around a process that served while the controller was stopped. That period had no row and no gap before the fix, and has a gap with it. Without that process, it has none.
+
 **Tests.** `clean_stop::tests`, and `access::gap_before_a_process_ends_at_its_start_and_not_at_an_unconfirmed_stop`.

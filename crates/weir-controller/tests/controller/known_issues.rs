@@ -41,3 +41,22 @@ async fn laptop_holds_only_the_services_of_its_groups() {
     let ada = network.add_node("ada --group field").await;
     assert!(ada.directory.contents().services.get("ssh").is_none(), "the laptop holds a service of another group");
 }
+
+/// See `journal/bugs/lost-device-groups.md`.
+#[tokio::test]
+#[should_panic(expected = "the lost device is admitted")]
+async fn revocation_ends_a_lost_device_beside_a_recorded_one() {
+    let mut network = Network::start().await;
+    let mut relay = network.add_node("relay-0").await;
+    network.add_node("bo --group ops").await;
+    let token = network.invite("bo --device tablet").await;
+    relay.synchronize_directory().await;
+    network.copy_database("backup.db").await;
+    relay.synchronize_directory().await;
+    let tablet = network.enroll(&token, "tablet").await.unwrap();
+    network.restore_disk(Some("backup.db")).await;
+    relay.synchronize_directory().await;
+    network.run_admin("revoke bo --device tablet").await.unwrap();
+    relay.synchronize_directory().await;
+    assert!(relay.admit_node(&tablet).is_err(), "the lost device is admitted");
+}
