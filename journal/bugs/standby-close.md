@@ -13,6 +13,8 @@ but clients had reset every stream as `connector_closed` about 10 s into the pau
 |---|---|
 | No close counts while another link of that connector is open | A silent link stays for 20 s, so a kill after any short outage would get no reset |
 
+**Cost.** A stalled process that is killed together with its standby is [a silent connector](hang-before-kill.md), as it is without an upgrade.
+
 **What remains.** A standby of 0.3.0, as in a rollback, does not say that it is one, so its close still counts.
 
 **Tests.** `failure::evidence::streams_survive_a_pause_of_their_connector_during_an_upgrade_that_fails` and `a_connector_that_is_killed_around_its_upgrade_resets_within_5_seconds` in the simulator.

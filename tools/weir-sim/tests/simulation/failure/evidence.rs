@@ -337,6 +337,21 @@ fn streams_survive_closed_links_at_both_their_ends() -> TestResult {
     Ok(())
 }
 
+/// The site goes silent, and its proxy then drops the links. Relays see what they do for a hang and a kill. See
+/// `journal/bugs/hang-before-kill.md`.
+#[test]
+fn streams_survive_an_outage_of_their_site_in_which_its_proxy_closes_the_links() -> TestResult {
+    for (seed, silence_seconds) in (0..).zip([2, 3, 7]) {
+        let (mut simulation, _) = start_workload(create_topology(6), create_access_link(), seed)?;
+        let connector = simulation.topology().select_hosts(Role::Connector)[0];
+        simulation.inject_fault(cut(connector))?;
+        simulation.schedule_fault(seconds(silence_seconds), Fault::StopProxy(connector));
+        simulation.run_for(seconds(20))?;
+        assert_complete_after_recovery(&mut simulation, &format!("seed {seed}"))?;
+    }
+    Ok(())
+}
+
 /// Every other relay works, and the connector reaches it.
 #[test]
 fn a_connector_leaves_relays_that_are_cut_off_from_the_others() -> TestResult {
@@ -392,6 +407,18 @@ mod known_issues {
         simulation.run_for(seconds(25)).unwrap();
         inject_faults(&mut simulation, &relays, Fault::Recover).unwrap();
         simulation.run_for(seconds(20)).unwrap();
+        assert!(list_outcomes(&simulation, client).iter().all(Option::is_some), "a stream has no reset");
+    }
+
+    /// See `journal/bugs/hang-before-kill.md`.
+    #[test]
+    #[should_panic(expected = "has no reset")]
+    fn a_connector_that_is_killed_after_a_hang_resets_within_5_seconds() {
+        let (mut simulation, client) = start_workload(create_topology(6), create_access_link(), 1).unwrap();
+        let connector = simulation.topology().select_hosts(Role::Connector)[0];
+        simulation.inject_fault(Fault::Pause(connector)).unwrap();
+        simulation.schedule_fault(seconds(2), Fault::Crash(connector));
+        simulation.run_for(seconds(7)).unwrap();
         assert!(list_outcomes(&simulation, client).iter().all(Option::is_some), "a stream has no reset");
     }
 
