@@ -13,6 +13,7 @@ The row for too few relays already counted from the end of the client's own outa
 |---|---|
 | A relay counts no close while it has lost its other links too | Relays may reach each other past the balancer |
 
-**Cost.** A client that returns from an outage resets a killed connector's streams 4.1 s later, instead of at once.
+**Cost.** A client that returns from an outage resets a killed connector's streams 4.1 s later, instead of at once. A model tester showed that one whose links drop every 3 s does not reset them while that lasts.
+Counting only from its first return would lose the streams when a balancer restarts twice, and the connector has no dial in between.
 
 **Test.** `failure::evidence::streams_survive_closed_links_at_both_their_ends` in the simulator.
