@@ -156,6 +156,8 @@ mod tests {
             assert_eq!(failures.review_address(addresses[index], true, &addresses), status);
             tokio::time::advance(Duration::from_millis(100)).await;
         }
+        tokio::time::advance(Duration::from_secs(4)).await;
+        assert_eq!(failures.review_address(addresses[1], true, &addresses), Current);
         tokio::time::advance(RETRY_INTERVAL).await;
         assert_eq!(failures.review_address(addresses[1], true, &addresses), Outdated);
         tokio::time::advance(FAILURE_LIFETIME).await;

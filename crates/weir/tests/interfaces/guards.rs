@@ -247,3 +247,23 @@ fn client_refuses_a_remote_address_and_a_state_directory_in_use() {
     fixture.get_client_node().kill();
     assert!(start_client().contains("socks = \"0.0.0.0:0\" is not a loopback address"));
 }
+
+mod known_issues {
+    use super::*;
+
+    /// See `journal/bugs/regression-3.md`.
+    #[test]
+    #[should_panic(expected = "the user's own connection was refused")]
+    fn request_that_precedes_a_reset_in_the_backlog_arrives() {
+        let fixture = Fixture::start(&[]);
+        let client = fixture.get_client_node();
+        let processes = [client.clone(), Node { pid: find_watcher(&fixture), ..client.clone() }];
+        processes.iter().for_each(Node::pause);
+        reset_connection(send_request(fixture.client.forwards["app"], "job"));
+        processes.iter().for_each(Node::resume);
+        wait_until("the connection reaches the service", || {
+            assert!(client.read_events("other_user_refused").is_empty(), "the user's own connection was refused");
+            fixture.app.try_accept_connection().is_some()
+        });
+    }
+}

@@ -637,6 +637,31 @@ fn forward_accepts_the_users_own_sockets() {
 mod known_issues {
     use super::*;
 
+    /// See `journal/bugs/clients-31.md`.
+    #[test]
+    #[should_panic(expected = "the first client has the second one's datagram")]
+    fn datagram_to_a_port_that_two_clients_have_announced_reaches_no_other_client() {
+        assert!(!weir_lab::should_skip_test(), "skipped, as if the first client has the second one's datagram");
+        let (deployment, client) = start_site();
+        let other = deployment.start_client("other");
+        let server = deployment.connector.host.run(|| UdpSocket::bind("10.20.0.1:80").unwrap());
+        server.set_read_timeout(Some(TIMEOUT)).unwrap();
+        let [first, _second] = [&client, &other].map(|client| {
+            let mut application = Application::associate(client, "app.corp.example", 80);
+            let socket = client.host.run(|| UdpSocket::bind("0.0.0.0:5004").unwrap());
+            socket.connect(application.socket.peer_addr().unwrap()).unwrap();
+            socket.set_read_timeout(Some(Duration::from_millis(500))).unwrap();
+            application.socket = socket;
+            application.send_datagram(b"client_port=5004");
+            server.recv(&mut [0; 32]).unwrap();
+            application
+        });
+        for _ in 0..20 {
+            server.send_to(b"video of the second", "10.20.0.1:5004").unwrap();
+            assert!(first.receive_datagram().is_err(), "the first client has the second one's datagram");
+        }
+    }
+
     /// See `journal/bugs/clients-22.md`.
     #[test]
     #[should_panic(expected = "the second stream has reached another host")]
