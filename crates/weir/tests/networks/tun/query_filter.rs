@@ -209,7 +209,8 @@ fn program_that_asks_systemd_resolved_itself_gets_the_device_despite_a_closer_do
             assert_eq!(query_resolved(name), Some(HOTEL_ADDRESS.into()), "{name} beside {domain}");
         }
     }
-    assert!(is_synthetic(query_resolved("a")));
+    // The previous domain of the device also covers the full name.
+    wait_until("the device has the search domain", || is_synthetic(query_resolved("a")));
     assert_eq!(query_resolved("absent.york.plant.example"), None);
     assert_eq!(hotel.list_names("york.plant.example"), [""; 0]);
     assert_eq!(client.read_json(&["status"])["tun"]["state"], "active");
