@@ -8,4 +8,6 @@ Status: fixed
 
 **Fix.** The semaphore is gone. Record queries count in the limit of address lookups, which gives each entry of `hosts` at most two thirds of what the others leave.
 
+**Failed first.** Records and addresses of one wildcard shared a count. A second tester's 80 queries a second for a silent subzone then refused half of the opens of its sound names.
+
 **Test.** `record_queries_that_do_not_end_leave_threads_for_other_zones`.

@@ -1,6 +1,11 @@
 //! Probes every target from the start, so that its health is known before a stream needs it.
 
-use std::{collections::BTreeMap, io::ErrorKind, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io::ErrorKind,
+    sync::Arc,
+    time::Duration,
+};
 
 use parking_lot::Mutex;
 use tokio::{runtime::Handle, sync::Semaphore, task::JoinSet, time::sleep};
@@ -40,6 +45,7 @@ pub struct HealthMonitor {
     results: Arc<Mutex<BTreeMap<Name, Result<(), ConnectError>>>>,
     /// From [`classify_error`], for the services whose last probe has failed.
     causes: Arc<Mutex<BTreeMap<Name, &'static str>>>,
+    has_several_hosts: bool,
     tasks: JoinSet<()>,
 }
 
@@ -48,7 +54,9 @@ impl HealthMonitor {
         let (results, permits) =
             (Arc::<Mutex<BTreeMap<_, _>>>::default(), Arc::new(Semaphore::new(get_max_probe_count())));
         let (mut tasks, causes) = (JoinSet::new(), Arc::<Mutex<BTreeMap<_, _>>>::default());
+        let mut hosts = BTreeSet::new();
         for (service, dialer, address) in probes {
+            hosts.insert(address.host.clone());
             let (results, causes, permits) = (results.clone(), causes.clone(), permits.clone());
             let probe_forever = async move {
                 let mut logged_error = None;
@@ -76,13 +84,14 @@ impl HealthMonitor {
             };
             tasks.spawn_on(probe_forever, runtime);
         }
-        Self { results, causes, tasks }
+        Self { results, causes, has_several_hosts: hosts.len() > 1, tasks }
     }
 
-    /// Whether the last probe of every service has reached no host.
-    pub fn is_every_host_silent(&self) -> bool {
+    /// Whether the last probe of every service has reached no host. A single host may just be switched off, so it
+    /// counts only if a stream has found another one silent.
+    pub fn is_every_host_silent(&self, has_other_silent_host: bool) -> bool {
         let silent_count = self.causes.lock().values().filter(|code| ["timeout", "no_route"].contains(code)).count();
-        silent_count == self.tasks.len()
+        (self.has_several_hosts || has_other_silent_host) && silent_count == self.tasks.len()
     }
 
     pub fn list_causes(&self) -> BTreeMap<Name, Name> {
@@ -130,5 +139,24 @@ mod tests {
         }
         let results: Vec<_> = monitor.take_results().into_iter().map(|(name, result)| (name, result.is_ok())).collect();
         assert_eq!(results, [("z".parse().unwrap(), true)]);
+    }
+
+    #[tokio::test]
+    async fn one_silent_host_does_not_show_that_the_connector_is_cut_off() {
+        for (causes, has_other_silent_host, expected) in [
+            (&[Some("timeout")][..], false, false),
+            (&[Some("timeout")], true, true),
+            (&[Some("timeout"), Some("no_route")], false, true),
+            (&[Some("timeout"), Some("connection_refused")], true, false),
+            (&[Some("timeout"), None], true, false),
+        ] {
+            let mut monitor = HealthMonitor::start(&Handle::current(), std::iter::empty());
+            monitor.has_several_hosts = causes.len() > 1;
+            for (index, cause) in causes.iter().enumerate() {
+                monitor.tasks.spawn(async {});
+                monitor.causes.lock().extend(cause.map(|code| (format!("service-{index}").parse().unwrap(), code)));
+            }
+            assert_eq!(monitor.is_every_host_silent(has_other_silent_host), expected, "{causes:?}");
+        }
     }
 }

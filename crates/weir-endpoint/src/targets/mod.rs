@@ -15,7 +15,10 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     io,
     net::SocketAddr,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -100,6 +103,8 @@ pub(crate) struct Targets {
     stream_addresses: stream_addresses::StreamAddresses,
     /// The services that have been reported as having no target.
     unconfigured_services: Mutex<BTreeSet<Name>>,
+    /// A connect to a service that is not probed got no answer, and no stream has connected since.
+    has_silent_unprobed_host: AtomicBool,
     /// For probes.
     runtime: BackgroundRuntime,
 }
@@ -160,6 +165,7 @@ impl Targets {
             flow_failures: Arc::default(),
             stream_addresses: Default::default(),
             unconfigured_services,
+            has_silent_unprobed_host: AtomicBool::new(false),
             runtime,
         })
     }
@@ -239,6 +245,9 @@ impl Targets {
             self.stream_addresses.record_stream(client, target.host, address.ip());
         }
         drop(table);
+        if report.destination.as_ref().is_none_or(|it| it.protocol == Protocol::Tcp) {
+            self.has_silent_unprobed_host.store(false, Relaxed);
+        }
         session.watch_resolved_address(now, key, DialedAddress { address, is_target });
     }
 
@@ -375,6 +384,9 @@ impl Targets {
                     self.connector.record_connect_refusal(&service);
                 } else {
                     self.connector.record_connect_timeout(&service);
+                    let is_unprobed =
+                        self.table.read().services.get(&service).is_some_and(|it| it.probed_address.is_none());
+                    self.has_silent_unprobed_host.fetch_or(is_unprobed, Relaxed);
                 }
                 self.record_health(&service, false);
             }
@@ -402,7 +414,9 @@ impl Targets {
         self.requested_names.limit_names();
         let results = self.table.read().monitor.take_results();
         if !results.is_empty() {
-            self.connector.set_cut_off(self.table.read().monitor.is_every_host_silent());
+            self.connector.set_cut_off(
+                self.table.read().monitor.is_every_host_silent(self.has_silent_unprobed_host.load(Relaxed)),
+            );
         }
         for (service, result) in results {
             self.connector.set_service_health(&service, result.is_ok());

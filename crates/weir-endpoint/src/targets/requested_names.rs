@@ -28,20 +28,26 @@ struct LookupState {
     lookup: TargetLookup,
     /// Those of the site's services.
     patterns: RwLock<HashSet<HostPattern>>,
-    /// The running lookups, by the most specific pattern that matches their name.
-    running_counts: Mutex<HashMap<Option<HostPattern>, usize>>,
+    running_counts: Mutex<HashMap<LookupKey, usize>>,
+}
+
+/// With the most specific pattern that matches the name. Queries for records must not use up the lookups of opens.
+#[derive(Clone, PartialEq, Eq, Hash)]
+enum LookupKey {
+    Addresses(Option<HostPattern>),
+    Records(HostPattern),
 }
 
 /// Counts a lookup as running until it is dropped.
 pub struct LookupPermit {
     state: Arc<LookupState>,
-    pattern: Option<HostPattern>,
+    key: LookupKey,
 }
 
 impl Drop for LookupPermit {
     fn drop(&mut self) {
         self.state.running_counts.lock().retain(|other, count| {
-            *count -= usize::from(*other == self.pattern);
+            *count -= usize::from(*other == self.key);
             *count > 0
         });
     }
@@ -60,7 +66,8 @@ impl RequestedNames {
 
     /// Admits a query for the records of `name`. One that no wildcard matches counts for its `service`.
     pub fn start_query(&self, name: &str, service: &Name) -> io::Result<LookupPermit> {
-        self.state.start_lookup(self.state.find_pattern(name).or(Some(HostPattern::Name(service.as_str().into()))))
+        let pattern = self.state.find_pattern(name).unwrap_or_else(|| HostPattern::Name(service.as_str().into()));
+        self.state.start_lookup(LookupKey::Records(pattern))
     }
 
     pub fn limit_names(&self) {
@@ -75,19 +82,19 @@ impl LookupState {
     }
 
     fn look_up_name(self: &Arc<Self>, name: &str, set_interim_answer: impl Fn(&[IpAddr]) + Sync) -> io::Result<Answer> {
-        let _permit = self.start_lookup(self.find_pattern(name))?;
+        let _permit = self.start_lookup(LookupKey::Addresses(self.find_pattern(name)))?;
         self.lookup.look_up_full_name(name, set_interim_answer)
     }
 
-    fn start_lookup(self: &Arc<Self>, pattern: Option<HostPattern>) -> io::Result<LookupPermit> {
+    fn start_lookup(self: &Arc<Self>, key: LookupKey) -> io::Result<LookupPermit> {
         let mut counts = self.running_counts.lock();
-        let count = counts.get(&pattern).copied().unwrap_or(0);
+        let count = counts.get(&key).copied().unwrap_or(0);
         if count >= 2 * (MAX_LOOKUP_COUNT - counts.values().sum::<usize>()) {
             let message = format!("{count} lookups for the same entry of hosts have not ended");
             return Err(io::Error::new(io::ErrorKind::TimedOut, message));
         }
-        counts.insert(pattern.clone(), count + 1);
-        Ok(LookupPermit { state: self.clone(), pattern })
+        counts.insert(key.clone(), count + 1);
+        Ok(LookupPermit { state: self.clone(), key })
     }
 }
 
@@ -100,7 +107,7 @@ mod tests {
         let state = Arc::<LookupState>::default();
         let start_lookups = |name: &str| {
             let pattern = HostPattern::list_matching(name).next();
-            Vec::from_iter((0..1000).filter_map(|_| state.start_lookup(pattern.clone()).ok()))
+            Vec::from_iter((0..1000).filter_map(|_| state.start_lookup(LookupKey::Addresses(pattern.clone())).ok()))
         };
         let permits = ["a.example", "b.example", "c.example", "d.example"].map(start_lookups);
         assert_eq!(permits.each_ref().map(Vec::len), [512, 171, 57, 19]);
@@ -119,6 +126,7 @@ mod tests {
         };
         let permits = ["_ldap._tcp.dead.example", "_ldap._tcp.corp.example"].map(start_queries);
         assert_eq!(permits.each_ref().map(Vec::len), [512, 171]);
+        assert!(names.state.start_lookup(LookupKey::Addresses(names.state.find_pattern("a.dead.example"))).is_ok());
         drop(permits);
         assert_eq!(start_queries("_ldap._tcp.corp.example").len(), 512);
     }

@@ -500,13 +500,13 @@ fn connects_to_a_silent_port_delay_no_other_port_of_the_host() {
     let rules = "add table ip test; add chain ip test input { type filter hook input priority 0; }; \
                  add rule ip test input tcp dport 6000 drop";
     read_output(site.command("nft").arg(rules));
-    let count_pending =
-        || read_output(site.command("ss").args(["-Htn", "state", "syn-sent", "dport", "6000"])).lines().count();
+    let list_pending = || read_output(site.command("ss").args(["-Htn", "state", "syn-sent", "dport", "6000"]));
     thread::scope(|scope| {
-        let opens = Vec::from_iter((0..130).map(|_| scope.spawn(|| open_socks(&client, "listed.example", 6000))));
-        wait_until("max_pending_connects is reached", || count_pending() == 128);
+        (0..130).for_each(|_| _ = scope.spawn(|| open_socks(&client, "listed.example", 6000)));
+        wait_until("max_pending_connects is reached", || list_pending().lines().count() == 128);
+        let pending = list_pending();
         assert_dialed(open_socks(&client, "listed.example", 80).unwrap(), "10.20.0.9 80");
-        assert!(opens.iter().all(|open| !open.is_finished()));
+        assert_eq!(list_pending(), pending, "a connect has timed out");
         read_output(site.command("nft").args(["flush", "ruleset"]));
     });
 }
