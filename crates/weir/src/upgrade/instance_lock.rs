@@ -40,7 +40,7 @@ impl InstanceLock {
         Ok(Self { _directory: Some(directory) })
     }
 
-    /// For a successor, beside its predecessor.
+    /// For a successor that has taken over.
     pub fn share_lock(state_directory: &StateDirectory) -> Self {
         let directory = File::open(state_directory.path()).ok();
         Self { _directory: directory.filter(|it| flock(it, FlockOperation::NonBlockingLockShared).is_ok()) }

@@ -67,10 +67,12 @@ impl Takeover {
             ),
             None => None,
         };
-        let lock = InstanceLock::share_lock(&config.get_state_directory()?);
+        let state_directory = config.get_state_directory()?;
         let node = ConnectorNode::start(config, metrics_listener, Some(predecessor)).await?;
         let server = UpgradeServer::new(&node, self.hello.monitor_pid, None)?;
         self.receive_handover(&node.connector).await?;
+        // A standby that hangs must not prevent a restart.
+        let lock = InstanceLock::share_lock(&state_directory);
         server.run_node(node, Ok(self.control_listener), lock).await
     }
 
