@@ -292,6 +292,8 @@ fn slow_reader_and_half_closed_connection_lose_nothing() {
     let (deployment, client) = start_site();
     let (_helper, listener) = (start_helper(&client), listen_on_all_addresses(&deployment.connector.host, 80));
     client.host.run(|| fs::write("/proc/sys/net/netfilter/nf_conntrack_tcp_timeout_close_wait", "30").unwrap());
+    // With the default, the payload fits on its way only if the kernel happens to grow this buffer.
+    deployment.connector.host.set_sysctl("net.ipv4.tcp_rmem", "4096 1048576 6291456").unwrap();
     let [(half_closed, mut late_service), (mut reader, mut service)] =
         [(); 2].map(|()| open_connection(&client, "app.corp.example", &listener));
     half_closed.shutdown(Shutdown::Write).unwrap();
