@@ -73,7 +73,7 @@ struct HoldIndex {
     open_flows: BTreeMap<HoldKey, (Name, u64)>,
     holds: BTreeMap<HoldKey, Hold>,
     keys_by_end: BTreeSet<(Instant, HoldKey)>,
-    /// For each client, the address, the end and the port of each hold.
+    /// For each client, the address, the `spare_at` and the port of each hold.
     client_holds: BTreeMap<Name, BTreeSet<(SocketAddr, Option<Instant>, u16)>>,
     /// For each address, the `spare_at` and the port of each hold.
     peer_holds: BTreeMap<SocketAddr, BTreeSet<(Instant, u16)>>,
@@ -83,7 +83,7 @@ impl HoldIndex {
     fn insert_hold(&mut self, key @ (port, peer): HoldKey, hold: Hold) {
         self.remove_hold(key);
         self.keys_by_end.insert((hold.ends_at, key));
-        self.client_holds.entry(hold.client.clone()).or_default().insert((peer, Some(hold.ends_at), port));
+        self.client_holds.entry(hold.client.clone()).or_default().insert((peer, Some(hold.spare_at), port));
         self.peer_holds.entry(peer).or_default().insert((hold.spare_at, port));
         self.holds.insert(key, hold);
     }
@@ -92,7 +92,7 @@ impl HoldIndex {
         let hold = self.holds.remove(&key)?;
         self.keys_by_end.remove(&(hold.ends_at, key));
         let (client_holds, peer_holds) = (self.client_holds.get_mut(&hold.client)?, self.peer_holds.get_mut(&peer)?);
-        client_holds.remove(&(peer, Some(hold.ends_at), port));
+        client_holds.remove(&(peer, Some(hold.spare_at), port));
         peer_holds.remove(&(hold.spare_at, port));
         if peer_holds.is_empty() {
             self.peer_holds.remove(&peer);
@@ -184,7 +184,13 @@ impl PortHolds {
         let holds = index.client_holds.get(client);
         let holds = holds.filter(|_| is_crowded || Self::exceeds_share(&index, client, MAX_HOLD_COUNT / 2));
         let holds = holds.into_iter().flat_map(|it| it.range((peer, None, 0)..)).take_while(|it| it.0 == peer);
-        holds.take(MAX_REUSE_ATTEMPTS).map(|&(.., port)| port).collect()
+        // A session's service may still send, and its datagrams would reach another program of the client.
+        let now = Some(Instant::now());
+        holds
+            .take_while(|&&(_, spare_at, _)| spare_at <= now)
+            .take(MAX_REUSE_ATTEMPTS)
+            .map(|&(.., port)| port)
+            .collect()
     }
 
     /// Returns the held ports that a flow to `peer` may take if it finds no other, from the longest unused.
@@ -260,7 +266,7 @@ mod tests {
                     .for_each(|it| holds.hold_port(it, bob.clone(), DatagramCounts::default()));
                 tokio::time::advance(Duration::from_secs(1)).await;
             }
-            assert!(!holds.check_port(addresses, &bob).unwrap_or(false), "flow_rate = {flow_rate}");
+            assert!(!holds.check_port(addresses, &bob).unwrap(), "flow_rate = {flow_rate}");
             assert_eq!(holds.lock_index().holds.len(), MAX_HOLD_COUNT.min(1 + 299 * usize::from(flow_rate)));
             assert!(holds.check_port(create_addresses(5006, u16::MAX), &alice).unwrap());
             assert!(holds.list_reused_ports(create_addresses(5006, u16::MAX), &alice).is_empty());
@@ -277,6 +283,16 @@ mod tests {
         assert_eq!(holds.list_spare_ports(create_addresses(0, 53).peer), [1]);
         tokio::time::advance(HOLD_TIME - Duration::from_secs(1)).await;
         assert_eq!(holds.list_spare_ports(create_addresses(0, 53).peer), [1, 2]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn client_does_not_reuse_the_port_of_its_own_session() {
+        let (holds, alice) = (PortHolds::default(), "alice".parse::<Name>().unwrap());
+        for port in 1..=MAX_PEER_HOLD_COUNT as u16 {
+            let counts = DatagramCounts { request_count: 1, reply_count: if port == 7 { 1 } else { 100 } };
+            holds.hold_port(create_addresses(port, 554), alice.clone(), counts);
+        }
+        assert_eq!(holds.list_reused_ports(create_addresses(50_000, 554), &alice), [7]);
     }
 
     #[tokio::test]

@@ -242,7 +242,7 @@ impl Targets {
                 service.and_then(|it| it.entry.select_address(&report.service, it.address.as_ref(), destination))
             && let Some(client) = report.peer.clone()
         {
-            self.stream_addresses.record_stream(client, target.host, address.ip());
+            self.stream_addresses.record_stream(client, report.service.clone(), target.host, address.ip());
         }
         drop(table);
         if report.destination.as_ref().is_none_or(|it| it.protocol == Protocol::Tcp) {
@@ -286,10 +286,13 @@ impl Targets {
         let is_own_name = destination.is_none_or(|it| it.to_service_name().as_ref() == Some(service));
         let address = address.ok_or(if is_own_name { Reason::ServiceNotConfigured } else { Reason::UnknownService })?;
         let (stream_count, addresses) = (self.connector.count_open_streams(), AttemptAddresses::default());
-        let stream_address =
-            stream.peer.clone().and_then(|it| self.stream_addresses.find_address(it, address.host.clone()));
+        let find_address =
+            |service| self.stream_addresses.find_address(stream.peer.clone()?, service, address.host.clone());
+        let stream_address = find_address(Some(service.clone()));
         if let Some(source_port) = destination.filter(|it| it.protocol == Protocol::Udp).map(|it| it.source_port) {
             let origin = self.create_flow_origin(stream).ok_or(Reason::UnknownService)?;
+            // A service with only UDP ports has no stream of its own.
+            let stream_address = stream_address.or_else(|| find_address(None));
             let failures = self.flow_failures.clone();
             let open_flow = async move {
                 Ok(Attachment::new(

@@ -184,8 +184,7 @@ impl Reconciler<'_> {
             if let Some(capture) = &capture {
                 let request =
                     self.query_filter.as_ref().and_then(|_| resolver.create_filter_request(capture, &servers));
-                let has_filter = request.is_some();
-                let mut result = resolver.route_domains(server, capture, has_filter).await;
+                let mut result = resolver.route_domains(server, capture).await;
                 if let Some(mut filter) = self.query_filter.as_ref().map(Mutex::lock) {
                     // After a failure, `weir login` has no other server that could answer for the provider's name.
                     let request = request.filter(|_| result.is_ok()).unwrap_or_default();
@@ -193,7 +192,7 @@ impl Reconciler<'_> {
                 }
                 // systemd-resolved keeps what the device has forwarded, although that depends on these.
                 let upstreams = self.report.borrow().state.upstreams.clone();
-                let inputs = Some((capture.names.clone(), upstreams, location.clone(), has_filter));
+                let inputs = Some((capture.names.clone(), upstreams, location.clone()));
                 if matches!(resolver.resolved, Some(Ok(_))) && inputs != cached_inputs {
                     result = result.and(ResolvedState::flush_caches().await.map(|()| cached_inputs = inputs));
                 }

@@ -26,14 +26,12 @@ pub struct ResolvedState {
     /// The global one and those of the other links, if they have servers.
     pub scopes: Vec<Scope>,
     /// One of `scopes` uses DNS over TLS or DNSSEC, which the helper's forwarding does not.
-    pub has_secured_scope: bool,
+    has_secured_scope: bool,
     /// It reads `/etc/resolv.conf`, unless its own configuration names global servers.
     is_file_foreign: bool,
     global_servers: Vec<SocketAddr>,
     /// Set if the device has no protocol that the helper does not serve.
     device_scope: Option<Scope>,
-    /// Each has its `~` unless it is a search domain.
-    device_domains: BTreeSet<String>,
 }
 
 impl ResolvedState {
@@ -67,7 +65,6 @@ impl ResolvedState {
             servers.sort_by_key(|server| !current_server.contains(server));
             state.global_servers.extend(servers.iter().filter(|_| link_index == 0));
             fallback_servers.extend(parse_servers(fallback));
-            state.device_domains.extend(domains.iter().filter(|_| is_device).map(|&it| it.to_owned()));
             let domains =
                 domains.iter().map(|it| it.trim_start_matches('~').trim_end_matches('.').to_ascii_lowercase());
             let scope =
@@ -98,30 +95,11 @@ impl ResolvedState {
 
     /// systemd-resolved asks the links with the longest matching domain, all at once.
     pub fn find_conflict(&self, capture: &Capture) -> Option<String> {
-        self.list_conflicts(capture).next().cloned()
+        let mut domains = self.scopes.iter().flat_map(|scope| &scope.domains).filter(|domain| !domain.is_empty());
+        domains.find(|domain| capture.names.is_contested(domain, &capture.domains)).cloned()
     }
 
-    fn list_conflicts<'a>(&'a self, capture: &'a Capture) -> impl Iterator<Item = &'a String> {
-        let domains = self.scopes.iter().flat_map(|scope| &scope.domains).filter(|domain| !domain.is_empty());
-        domains.filter(|domain| capture.names.is_contested(domain, &capture.domains))
-    }
-
-    /// With `has_filter`, the device also gets the other links' contested domains, and wins since they are refused there.
-    /// With `has_resolve_module`, systemd-resolved adds each search domain only for the links that have it.
-    pub async fn configure_link(
-        &self,
-        server: IpAddr,
-        capture: &Capture,
-        search_domains: &[String],
-        has_filter: bool,
-        has_resolve_module: bool,
-    ) -> io::Result<()> {
-        let contested =
-            BTreeSet::from_iter(self.list_conflicts(capture).filter(|it| has_filter && is_domain(it)).cloned());
-        let format_domain = |domain: &String| {
-            let is_searched = has_resolve_module && contested.contains(domain) && search_domains.contains(domain);
-            if is_searched { domain.clone() } else { format!("~{domain}") }
-        };
+    pub async fn configure_link(&self, server: IpAddr, capture: &Capture, search_domains: &[String]) -> io::Result<()> {
         let (needed, parents): (Vec<_>, Vec<_>) = capture
             .domains
             .iter()
@@ -130,19 +108,17 @@ impl ResolvedState {
         // After a failure, the C library repeats a name with each search domain.
         let searched = select_searched_domains(&needed, search_domains).into_iter();
         let parents = parents.into_iter().filter(|_| !self.has_secured_scope);
-        let domains = needed.iter().cloned().chain(searched.filter(|domain| is_domain(domain)));
-        let domains = domains.chain(contested.iter().cloned()).chain(parents);
+        let domains = needed.iter().cloned().chain(searched.filter(|domain| is_domain(domain))).chain(parents);
         let domains: BTreeSet<_> = domains.take(MAX_DOMAIN_COUNT).collect();
         let scope = Scope { servers: vec![(server, DNS_PORT).into()], domains, is_default_route: false };
-        let formatted_domains = BTreeSet::from_iter(scope.domains.iter().map(format_domain));
-        if self.device_scope.as_ref() == Some(&scope) && self.device_domains == formatted_domains {
+        if self.device_scope.as_ref() == Some(&scope) {
             return Ok(());
         }
         let settings = [
             ("default-route", vec!["no".into()]),
             ("dnssec", vec!["no".into()]),
             ("dnsovertls", vec!["no".into()]),
-            ("domain", formatted_domains.into_iter().collect()),
+            ("domain", scope.domains.iter().map(|domain| format!("~{domain}")).collect()),
             ("dns", vec![server.to_string()]),
         ];
         for (key, values) in settings {

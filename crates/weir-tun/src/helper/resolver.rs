@@ -108,15 +108,10 @@ impl ResolverState {
         (servers, Upstreams { search_domains: self.search_domains.clone(), scopes, looping_server })
     }
 
-    /// Returns `None` if the filter would refuse a query that the computer needs, or could not read one. `servers` are
-    /// those of [`Self::get_upstreams`].
+    /// Returns `None` if the filter would refuse a query that the computer needs. `servers` are those of
+    /// [`Self::get_upstreams`]. After a refusal, systemd-resolved would send all names to the link's next server.
     pub fn create_filter_request(&self, capture: &Capture, servers: &[SocketAddr]) -> Option<FilterRequest> {
-        let (resolved, all_servers) = (self.get_resolved(), servers.iter().copied().collect());
-        // systemd-resolved sends a listed name to the device.
-        let mut servers = servers.iter().filter(|server| resolved.is_none() || server.ip() != RESOLVED_STUB);
-        if resolved.is_some_and(|it| it.has_secured_scope)
-            || servers.any(|&server| may_forward_locally(server))
-            || has_local_connector()
+        if self.resolved.is_some() || servers.iter().any(|&server| may_forward_locally(server)) || has_local_connector()
         {
             return None;
         }
@@ -124,13 +119,13 @@ impl ResolverState {
         Some(FilterRequest {
             names,
             search_domains,
-            servers: all_servers,
+            servers: servers.iter().copied().collect(),
             infrastructure_hosts: capture.infrastructure_hosts.clone()?,
         })
     }
 
-    /// Sends the names of `capture` to the helper. With `has_filter`, no query for one leaves by another link.
-    pub async fn route_domains(&self, device_server: IpAddr, capture: &Capture, has_filter: bool) -> io::Result<()> {
+    /// Sends the names of `capture` to the helper.
+    pub async fn route_domains(&self, device_server: IpAddr, capture: &Capture) -> io::Result<()> {
         // Another program serves the stub's address if systemd-resolved has never run.
         let has_resolved = self.resolved.is_some() || Path::new(RESOLVED_DIRECTORY).exists();
         let edit_result = match !has_resolved || self.needs_edits(Some(capture)) {
@@ -138,11 +133,7 @@ impl ResolverState {
             false => restore_resolver().await,
         };
         match &self.resolved {
-            Some(Ok(resolved)) => {
-                resolved
-                    .configure_link(device_server, capture, &self.search_domains, has_filter, self.has_resolve_module)
-                    .await?
-            }
+            Some(Ok(resolved)) => resolved.configure_link(device_server, capture, &self.search_domains).await?,
             Some(Err(error)) => return Err(io::Error::other(error.to_string())),
             None if has_resolved && !self.needs_edits(Some(capture)) => {
                 return Err(io::Error::other(format!("{RESOLV_CONF} names systemd-resolved, which is not running")));
@@ -157,7 +148,7 @@ impl ResolverState {
                  /etc/nsswitch.conf"
             )));
         }
-        match self.find_conflict(Some(capture)).filter(|_| self.has_resolve_module && !has_filter) {
+        match self.find_conflict(Some(capture)).filter(|_| self.has_resolve_module) {
             Some(domain) => Err(io::Error::other(format!(
                 "systemd-resolved asks another link for services' names in {domain}; remove that domain from the link, \
                  or `resolve` from /etc/nsswitch.conf"

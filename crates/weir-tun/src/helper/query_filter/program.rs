@@ -45,7 +45,7 @@ const FRAME: u8 = 10;
 const IP_HEADER: i32 = libc::SKF_NET_OFF;
 const ETHERNET_HEADER_SIZE: i32 = 14;
 const DNS_HEADER_SIZE: i32 = 12;
-/// A response with recursion and the code REFUSED. systemd-resolved would cache SERVFAIL and NXDOMAIN.
+/// A response with recursion and the code REFUSED.
 const REFUSAL_FLAGS: u16 = 0x8185;
 
 const LOOK_UP_ELEMENT: i32 = 1;
@@ -237,7 +237,7 @@ fn swap_fields(code: &mut Assembler, offset: i32, size: i32) {
     copy_bytes(code, STORE_BYTES, offset + size, 0, size);
 }
 
-/// After a timeout, systemd-resolved would degrade the server for all names, and turn to TCP.
+/// A dropped query would cost the program a timeout.
 fn send_refusal(code: &mut Assembler) {
     code.add_instructions([(LOAD_WORD, 0, CONTEXT, IP_PROTOCOL, 0), (LOAD_WORD, 8, CONTEXT, TRANSPORT_OFFSET, 0)]);
     code.add_jump(JUMP_IF_NOT_EQUAL, 0, libc::IPPROTO_UDP, "drop");

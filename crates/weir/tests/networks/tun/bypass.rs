@@ -113,8 +113,9 @@ fn add_office_address(client: &HostedNode, host: &Host, address: &str) {
 }
 
 fn set_rp_filter(client: &HostedNode, mode: &str) {
-    for interface in ["all", "office"] {
-        client.host.set_sysctl(&format!("net.ipv4.conf.{interface}.rp_filter"), mode).unwrap();
+    client.host.set_sysctl("net.ipv4.conf.all.rp_filter", mode).unwrap();
+    if mode == "1" {
+        client.host.set_sysctl("net.ipv4.conf.office.rp_filter", mode).unwrap();
     }
 }
 

@@ -1,4 +1,4 @@
-//! No query for a service's name leaves by another link, whichever server a program or systemd-resolved has chosen.
+//! No query for a service's name leaves by another link, whichever server a program has chosen.
 
 use std::{
     io::{Read, Write},
@@ -179,39 +179,15 @@ fn connector_on_the_same_host_may_ask_for_a_listed_name() {
 }
 
 #[test]
-fn program_that_asks_systemd_resolved_itself_gets_the_device_despite_a_closer_domain() {
+fn systemd_resolved_gets_no_refusal() {
     require_lab!();
     let (deployment, client) = start_site();
-    add_site_hosts(&deployment, &[("a.york.plant.example", "10.20.0.2")]);
-    let hotel = HotelServer::start(&deployment, &client);
+    let _hotel = HotelServer::start(&deployment, &client);
     let _bus = prepare_resolved(&client);
-    fs::write(client.directory().join("nsswitch.conf"), "hosts: files resolve dns\n").unwrap();
-    read_output(client.create_host_command("mount").args(["--bind", "nsswitch.conf", "/etc/nsswitch.conf"]));
     run_script(&client, "sed -i /^DNS=/d /run/systemd/resolved.conf.d/lab.conf");
-    run_script(&client, "echo search york.plant.example >> /etc/resolv.conf");
     let _resolved = start_resolved(&client);
-    run_script(&client, "resolvectl dns hotel 10.66.0.2; resolvectl default-route hotel yes");
+    run_script(&client, "resolvectl dns hotel 10.66.0.2; resolvectl domain hotel corp.example");
     let _helper = start_helper(&client);
-    let query_resolved = |name: &str| {
-        let output = client.host.command("resolvectl").args(["query", "-4", name]).output().unwrap();
-        String::from_utf8(output.stdout).unwrap().split_ascii_whitespace().nth(1)?.parse::<IpAddr>().ok()
-    };
-    for domain in ["~plant.example", "~a.york.plant.example", "~app.corp.example", "york.plant.example"] {
-        run_script(&client, &format!("resolvectl domain hotel '{domain}'"));
-        for name in ["a.york.plant.example", "app.corp.example"] {
-            wait_until(&format!("the device answers {name} beside {domain}"), || {
-                is_synthetic(
-                    query_resolved(name).inspect(|&it| assert_ne!(it, IpAddr::from(HOTEL_ADDRESS), "{domain}")),
-                )
-            });
-        }
-        for name in ["www.example", "plant.example", "www.app.corp.example"] {
-            assert_eq!(query_resolved(name), Some(HOTEL_ADDRESS.into()), "{name} beside {domain}");
-        }
-    }
-    // The previous domain of the device also covers the full name.
-    wait_until("the device has the search domain", || is_synthetic(query_resolved("a")));
-    assert_eq!(query_resolved("absent.york.plant.example"), None);
-    assert_eq!(hotel.list_names("york.plant.example"), [""; 0]);
-    assert_eq!(client.read_json(&["status"])["tun"]["state"], "active");
+    assert!(is_synthetic(resolve_name(&client, "app.corp.example")));
+    assert_ne!(send_query(&client, SERVERS[0], "app.corp.example"), REFUSED);
 }

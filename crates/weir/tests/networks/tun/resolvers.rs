@@ -298,7 +298,7 @@ mod known_issues {
         assert!(resolve_name(&other, "www.example").is_some(), "the other namespace resolves no name");
     }
 
-    /// A name server on loopback turns the query filter off. See `journal/bugs/laptop-6.md`.
+    /// See `journal/bugs/laptop-6.md`.
     #[test]
     #[should_panic(expected = "another link has answered")]
     fn program_that_asks_systemd_resolved_itself_gets_the_device_despite_a_closer_domain() {
