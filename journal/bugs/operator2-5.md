@@ -12,4 +12,12 @@ Found by a model tester.
 
 **Wrong guess.** The first version also revoked a name that the list's branch held as revoked, and the other had reinstated. A list skips such a name whether it has it or not, so that one only loses its groups until the next `sync`.
 
+**Corrections.** A second model tester found three faults in the first fix:
+
+| Fault | Cause | Test |
+|---|---|---|
+| A technician without groups, whom only a directory had shown, was revoked although the list had it | Undoing the inference left no account, which was taken for an unknown name | `merge::merge_revokes_no_listed_technician_whom_only_a_directory_has_shown` |
+| A name that the merge revoked had no groups at its reinstatement, and `recover` did not always list it | It was also joined with an empty account | The last one below |
+| A member lacked a group that the other branch had added to the topology | A branch's derived groups were resolved in the merged topology | `scim::member_gets_the_group_that_another_branch_has_added_to_the_topology` |
+
 **Tests.** `scim::merged_account_follows_the_merged_groups`, with all 32 pairs of requests, `scim::merge_keeps_no_login_of_a_corrected_subject_and_no_member_of_a_replaced_group` and `merge::later_staff_list_revokes_a_technician_whom_only_another_branch_has`.

@@ -14,4 +14,6 @@ Found by a model tester.
 
 **Cost.** A changed expiry signs a directory. A grant that a controller of 0.3.0 has made, and that no log has, still becomes permanent.
 
-**Test.** `merge::grant_in_a_recovered_directory_keeps_its_end`.
+**Corrections.** A second model tester found that the first fix read the record only if the groups differed too, and so missed a changed expiry. It is now read whenever it differs from the log's. That fix also let a merge undo `grant --end` of a restored grant, since neither the shared state nor the ending branch had that grant. The log now records the [withdrawal](merged-withdrawal.md).
+
+**Tests.** `merge::end_of_a_restored_grant_outlasts_the_return_of_its_entry` and `merge::grant_in_a_recovered_directory_keeps_its_end`.

@@ -257,6 +257,8 @@ impl Transaction<'_> {
         if expires_at.is_none() && account.grants.iter().all(|grant| grant.group != id) {
             return Err(Refusal::NotFound(format!("{name:?} has no grant of {group:?}")));
         }
+        // A grant that only a directory has shown is not in the state that a merge compares with.
+        self.record_withdrawal(crate::withdrawals::Withdrawal::Grant(name.clone(), id));
         account.grants.retain(|grant| grant.group != id);
         account.grants.extend(expires_at.map(|expires_at| Grant { group: id, expires_at }));
         match expires_at {

@@ -98,7 +98,13 @@ pub(crate) async fn load_earlier_state(connection: &mut AnyConnection, key_file:
     let may_have_enrolled = |account: &Account, generation| {
         account.invitations.iter().all(|it| it.used_generation.is_some() || it.serial_number < generation)
     };
-    reconcile_accounts(&mut snapshot.accounts, directory.contents(), key_file, directory.version(), may_have_enrolled);
+    reconcile_accounts(
+        &mut snapshot.accounts,
+        [directory.contents(); 2],
+        key_file,
+        directory.version(),
+        may_have_enrolled,
+    );
     remove_former_accounts(connection, &mut snapshot.accounts, directory.contents()).await?;
 
     let command_ids: Vec<i64> =

@@ -104,7 +104,7 @@ impl Transaction<'_> {
         }
         self.raise_version(version);
         self.entry.merged_hashes.push((digest, 0));
-        let mut other = directory.contents().clone();
+        let (known_contents, mut other) = (self.contents.clone(), directory.contents().clone());
         if is_newest {
             std::mem::swap(&mut self.contents, &mut other);
             self.authority.controllers.clone_from(&directory.head().controllers);
@@ -118,7 +118,13 @@ impl Transaction<'_> {
         self.contents.keep_revocations(&other);
         self.authority.oldest_key_index = self.authority.oldest_key_index.max(directory.head().oldest_key_index);
         let previous = self.accounts.clone();
-        reconcile_accounts(&mut self.accounts, &self.contents, self.key_file, self.entry.version, |_, _| true);
+        reconcile_accounts(
+            &mut self.accounts,
+            [&known_contents, &self.contents],
+            self.key_file,
+            self.entry.version,
+            |_, _| true,
+        );
         for name in list_changed_names(&previous, &self.accounts) {
             let Some(mut account) = self.get_account(&name).filter(|it| it.is_revoked).cloned() else { continue };
             self.set_node_keys(&name, None);
@@ -255,6 +261,7 @@ impl Transaction<'_> {
                 }
             };
             let mut revocation_version = find_revocation_version(0).max(find_revocation_version(1));
+            let mut is_leaver = false;
             let translated = [0, 1].map(|index| {
                 let mut account = originals[index].map(|it| translate_account(it, &id_maps[index]));
                 // A staff list also sets the technicians that it leaves as they are, and those that it does not know.
@@ -264,7 +271,19 @@ impl Transaction<'_> {
                     && account.as_ref().is_none_or(|it| it.get_scim_id().is_none())
                     && originals[1 - index].is_some_and(|it| it.kind == Kind::Technician && Some(it) != shared)
                 {
-                    let is_absent = account.is_none();
+                    // The list would have revoked a name that it lacks. One that its branch has revoked, or knows only from
+                    // a directory, may be in it.
+                    let is_earlier = |it: &Account| {
+                        let inferred = it.devices.iter().filter(|device| device.keys.is_none());
+                        let versions = [it.version, sides[1 - index].marks.staff_version];
+                        it.get_scim_id().is_none()
+                            && !it.is_revoked
+                            && inferred.map(|device| device.generation).chain(versions).all(|it| it < staff_version)
+                    };
+                    if stored[index].is_none() && originals[1 - index].is_some_and(is_earlier) {
+                        (revocation_version, is_leaver) = (revocation_version.max(Some(staff_version)), true);
+                        return None;
+                    }
                     let account = account.get_or_insert_with(|| Account::new(Kind::Technician));
                     let is_unlisted = account.is_revoked && account.revocation_version <= staff_version;
                     // A name that stays revoked keeps its groups for a reinstatement. See `join_accounts`.
@@ -272,16 +291,6 @@ impl Transaction<'_> {
                     let stays_revoked = originals[1 - index].is_some_and(|it| {
                         it.is_revoked || (has_revoked && it.devices.iter().all(|device| device.keys.is_some()))
                     });
-                    // The list would have revoked a name that it lacks. One that its branch has revoked may be in it.
-                    let is_earlier = |it: &Account| {
-                        let inferred = it.devices.iter().filter(|device| device.keys.is_none());
-                        let versions = [it.version, sides[1 - index].marks.staff_version];
-                        it.get_scim_id().is_none()
-                            && inferred.map(|device| device.generation).chain(versions).all(|it| it < staff_version)
-                    };
-                    if is_absent && originals[1 - index].is_some_and(is_earlier) {
-                        revocation_version = revocation_version.max(Some(staff_version));
-                    }
                     if account.groups_version < staff_version && !(is_unlisted && stays_revoked) {
                         account.groups.retain(|_| !is_unlisted);
                         account.groups_version = staff_version;
@@ -300,7 +309,7 @@ impl Transaction<'_> {
                 );
                 Some(account)
             });
-            let mut has_lost_change = [&own, &other] != translated.each_ref();
+            let mut has_lost_change = is_leaver || [&own, &other] != translated.each_ref();
             let mut account = match (own, other) {
                 (own, other) if other == shared => own,
                 (own, other) if own == shared => other,
@@ -314,8 +323,15 @@ impl Transaction<'_> {
             };
             if let Some(account) = &mut account {
                 let joined = account.clone();
-                let states = [0, 1].map(|index| (translated[index].as_ref(), &pairs[index].own.scim));
-                update_derived_access(account, (shared.as_ref(), &base.scim), states, resources, &self.contents);
+                let states =
+                    [0, 1].map(|index| (translated[index].as_ref(), &pairs[index].own.scim, sides[index].contents));
+                update_derived_access(
+                    account,
+                    (shared.as_ref(), &base.scim, base.contents()),
+                    states,
+                    resources,
+                    &self.contents,
+                );
                 has_lost_change |= *account != joined;
             }
             if has_lost_change {

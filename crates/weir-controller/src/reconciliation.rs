@@ -13,9 +13,10 @@ use crate::{
 
 /// Removes the devices and tokens that `contents` revoke, and adds the enrollments that only they show. `version` is
 /// the directory's. `may_have_enrolled` says whether groups beside a minimum generation can mean an enrollment.
+/// `accounts` already agree with `known_contents`.
 pub(crate) fn reconcile_accounts(
     accounts: &mut Accounts,
-    contents: &Contents,
+    [known_contents, contents]: [&Contents; 2],
     key_file: &KeyFile,
     version: u64,
     may_have_enrolled: impl Fn(&Account, u64) -> bool,
@@ -30,7 +31,9 @@ pub(crate) fn reconcile_accounts(
     names.dedup();
     for name in names {
         let previous = accounts.get(&name).map(Arc::as_ref);
-        let account = reconcile_account(&name, previous, enrollments.remove(&name), contents, version);
+        // Version 0.3.0 does not update a name's grants, so an unchanged record may be older than the account.
+        let has_new_grants = contents.grants.get(name.as_str()) != known_contents.grants.get(name.as_str());
+        let account = reconcile_account(&name, previous, enrollments.remove(&name), contents, has_new_grants, version);
         if let Some(account) = account.filter(|account| Some(account) != previous) {
             accounts.insert(name, Arc::new(account));
         }
@@ -81,6 +84,7 @@ fn reconcile_account(
     previous: Option<&Account>,
     enrollment: Option<Enrollment>,
     contents: &Contents,
+    has_new_grants: bool,
     version: u64,
 ) -> Option<Account> {
     let (entry, node_kind) = (contents.identities.get(name.as_str()), Kind::find_in_topology(contents, name.as_str()));
@@ -119,11 +123,11 @@ fn reconcile_account(
     let is_suspended = entry.is_some_and(|it| it.groups.is_some()) && !account.devices.is_empty();
     if let Some(groups) = entry.and_then(get_published_groups).cloned().or(is_suspended.then(Vec::new))
         && (!account.devices.is_empty() || !has_token)
-        && (is_inferred || groups != account.get_effective_groups())
+        && (is_inferred || has_new_grants || groups != account.get_effective_groups())
     {
-        // Version 0.3.0 publishes no grants.
-        let mut grants = BTreeMap::from_iter(known_grants);
-        grants.extend(contents.grants.get(name.as_str()).into_iter().flatten().copied());
+        let mut grants = BTreeMap::from_iter(known_grants.into_iter().filter(|_| !has_new_grants));
+        let published = contents.grants.get(name.as_str()).filter(|_| has_new_grants || is_inferred);
+        grants.extend(published.into_iter().flatten().copied());
         grants.retain(|group, _| groups.contains(group));
         account.groups = groups.into_iter().filter(|group| !grants.contains_key(group)).collect();
         account.grants = grants.into_iter().map(|(group, expires_at)| Grant { group, expires_at }).collect();

@@ -31,6 +31,8 @@ pub(crate) enum Withdrawal {
     Groups(Name),
     /// SCIM has set [`ResourceKind::get_identifier_attribute`].
     Identifier(ResourceKind, u64),
+    /// An admin has ended a technician's grant, or set its expiry.
+    Grant(Name, GroupId),
 }
 
 /// The version of the entry with the latest of each.
@@ -127,6 +129,10 @@ impl Transaction<'_> {
     ) {
         let account_version = account.version;
         let is_later = |withdrawal| pair.find_later_version(&withdrawal, account_version).is_some();
+        account.grants.retain(|grant| {
+            shared_account.iter().chain(&own_account).any(|it| it.grants.contains(grant))
+                || !is_later(Withdrawal::Grant(name.clone(), grant.group))
+        });
         let Some(link) = account.provider.as_deref_mut() else { return };
         let links = [shared_account, own_account].map(|account| account?.provider.as_deref());
         let [shared_subject, own_subject] = links.map(|link| link?.subject.clone());

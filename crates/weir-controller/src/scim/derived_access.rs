@@ -13,8 +13,8 @@ use crate::{
     scim_resources::{IndexKey, ResourceKind, ResourceRecord, Resources},
 };
 
-/// An account with the merged ids of its groups, and the resources of its branch.
-pub(crate) type AccountState<'a> = (Option<&'a Account>, &'a Resources);
+/// An account with the merged ids of its groups, and the resources and the directory of its branch.
+pub(crate) type AccountState<'a> = (Option<&'a Account>, &'a Resources, &'a Contents);
 
 /// Returns the deletion of each group that only one side has created, if the other has given a group its name later. The
 /// provider has done so because it did not find the first, and so will never change that again.
@@ -52,12 +52,13 @@ pub(crate) fn update_derived_access(
     let Some(user_id) = account.get_scim_id() else { return };
     let link = account.provider.get_or_insert_default();
     link.scim_groups.retain(|id| merged.get_resource(ResourceKind::Group, *id).is_some());
-    let derive_groups = |(account, resources): AccountState<'_>| -> BTreeSet<GroupId> {
+    let derive_groups = |(account, resources, own_contents): AccountState<'_>| -> BTreeSet<GroupId> {
         let ids = account.into_iter().flat_map(|it| &it.provider).flat_map(|link| &link.scim_groups);
         let names = ids.filter_map(|id| resources.get_resource(ResourceKind::Group, *id)?.name.as_ref());
+        let names = names.filter(|name| own_contents.groups.get(name.as_str()).is_some());
         names.filter_map(|name| contents.groups.get(name.as_str()).copied()).collect()
     };
-    let current = derive_groups((Some(account), merged));
+    let current = derive_groups((Some(account), merged, contents));
     let earlier: BTreeSet<_> = sides.into_iter().flat_map(derive_groups).collect();
     let is_assigned = |state: AccountState<'_>, group: &GroupId| {
         state.0.is_some_and(|it| it.groups.contains(group)) && !derive_groups(state).contains(group)
@@ -86,7 +87,7 @@ pub(crate) fn update_derived_access(
     let holders = || {
         sides
             .iter()
-            .filter_map(|(it, resources)| Some((it.filter(|it| it.get_subject() == Some(&subject))?, *resources)))
+            .filter_map(|(it, resources, _)| Some((it.filter(|it| it.get_subject() == Some(&subject))?, *resources)))
     };
     if holders().next().is_some()
         && holders().all(|(_, resources)| find_external_id(resources).is_some_and(|id| id != external_id))

@@ -774,6 +774,7 @@ async fn grant_in_a_recovered_directory_keeps_its_end() {
     for (saved_command, lost_command, expected_groups) in [
         ("status", "grant ada ops --for 1h", json!(["field", "ops"])),
         ("grant ada ops --for 1h", "set-groups ada --none", json!(["ops"])),
+        ("grant ada ops --for 8h", "grant ada ops --for 1h", json!(["field", "ops"])),
     ] {
         let (mut network, mut relay, ada) = start_with_backup().await;
         let mut connector = network.add_node("york-0").await;
@@ -807,5 +808,40 @@ async fn later_staff_list_revokes_a_technician_whom_only_another_branch_has() {
         relay.synchronize_directory().await;
         assert_eq!(relay.admit_node(&cy).is_err(), is_list_later);
         assert_eq!(network.get_state("cy").await, if is_list_later { "revoked" } else { "enrolled" });
+        assert_eq!(network.run_admin("recover").await.unwrap().contains("a change to cy"), is_list_later);
+        assert_eq!(network.query_admin("invite cy --re-enroll").await["tokens"][0]["groups"], json!(["field"]));
     }
+}
+
+/// Restores `backup.db` while only `connector` answers, so that its directory is taken without its log entries.
+async fn restore_from_directory(network: &mut Network, relay: &mut Node, connector: &mut Node) {
+    connector.synchronize_directory().await;
+    restore_and_fork(network, relay, Some("backup.db")).await;
+    connector.synchronize_directory().await;
+}
+
+#[tokio::test]
+async fn end_of_a_restored_grant_outlasts_the_return_of_its_entry() {
+    for option in ["--end", "--for 1h"] {
+        let (mut network, mut relay, ada) = start_with_backup().await;
+        let mut connector = network.add_node("york-0").await;
+        network.run_admin("grant ada ops --for 8h").await.unwrap();
+        restore_from_directory(&mut network, &mut relay, &mut connector).await;
+        network.run_admin(&format!("grant ada ops {option}")).await.unwrap();
+        let grants = network.query_admin("list technicians").await[0]["grants"].take();
+        relay.synchronize_directory().await;
+        assert_eq!(network.query_admin("list technicians").await[0]["grants"], grants, "{option}");
+        assert_eq!(relay.is_authorized(&ada, "ssh"), option != "--end");
+    }
+}
+
+#[tokio::test]
+async fn merge_revokes_no_listed_technician_whom_only_a_directory_has_shown() {
+    let (mut network, mut relay, _) = start_with_backup().await;
+    let (mut connector, cy) = (network.add_node("york-0").await, network.add_node("cy --group field").await);
+    network.run_admin("set-groups cy --none").await.unwrap();
+    restore_from_directory(&mut network, &mut relay, &mut connector).await;
+    sync_rows(&network, "ada,field\ncy,", "--yes").await.unwrap();
+    relay.synchronize_directory().await;
+    assert_eq!((relay.admit_node(&cy), network.get_state("cy").await), (Ok(()), "enrolled".into()));
 }

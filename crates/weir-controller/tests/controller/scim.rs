@@ -865,3 +865,28 @@ async fn merge_keeps_no_login_of_a_corrected_subject_and_no_member_of_a_replaced
     let report = scim.api.network.run_admin("recover").await.unwrap();
     assert!(["a change to ada", "a change to bo", "the SCIM group"].iter().all(|it| report.contains(it)), "{report}");
 }
+
+#[tokio::test]
+async fn member_gets_the_group_that_another_branch_has_added_to_the_topology() {
+    for is_topology_first in [true, false] {
+        let mut scim = Scim::start(None).await;
+        let (mut relay, users) = (scim.api.network.add_node("relay-0").await, [scim.create_user("ada").await]);
+        let group = scim.create_group("it", &[]).await;
+        scim.api.network.run_admin("backup @backup").await.unwrap();
+        let change_network = async |scim: &Scim, is_topology: bool| match is_topology {
+            true => {
+                _ = scim.api.network.apply_topology(&TOPOLOGY.replacen("\"ops\"", "\"ops\", \"it\"", 1)).await.unwrap()
+            }
+            false => {
+                _ = scim
+                    .patch_resource(&group, json!({ "op": "add", "path": "members", "value": format_members(&users) }))
+                    .await
+            }
+        };
+        change_network(&scim, is_topology_first).await;
+        restore_and_fork(&mut scim.api.network, &mut relay, Some("backup")).await;
+        change_network(&scim, !is_topology_first).await;
+        relay.synchronize_directory().await;
+        assert_eq!(scim.get_groups("ada").await, json!(["it"]), "{is_topology_first}");
+    }
+}
