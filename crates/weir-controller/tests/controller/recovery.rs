@@ -258,7 +258,8 @@ async fn revocation_just_after_a_start_is_confirmed_only_once_a_relay_holds_it()
     network.start_replica(0).await;
     // The refused poll ends the catch-up, and the relay waits before it polls again.
     if relay.poll_directory(Duration::ZERO).await.is_ok() {
-        relay.poll_directory(Duration::from_millis(1)).await.unwrap();
+        // A shorter wait can expire before the request is sent, and a relay is expected back only after a long poll.
+        relay.poll_directory(Duration::from_millis(200)).await.unwrap();
     }
     let follow_controller = async {
         tokio::time::sleep(Duration::from_millis(500)).await;
