@@ -377,7 +377,8 @@ impl Transaction<'_> {
             return Err(Refusal::NotFound(message));
         }
         revoked.iter().for_each(|device| self.contents.revoke_device(name, device.generation));
-        // The token may have been used in a lost entry.
+        // Lost entries may have replaced the device, or used its token.
+        self.record_withdrawal(crate::withdrawals::Withdrawal::Device(name.clone(), device_name.clone()));
         self.suspend_lost_devices(name);
         self.record_audit("revoke-device", name.as_str(), device_name.as_str());
         self.set_account(name, account);

@@ -280,7 +280,9 @@ impl Transaction<'_> {
                             && !it.is_revoked
                             && inferred.map(|device| device.generation).chain(versions).all(|it| it < staff_version)
                     };
-                    if stored[index].is_none() && originals[1 - index].is_some_and(is_earlier) {
+                    let is_unknown =
+                        stored[index].is_none() && sides[index].contents.get_minimum_generation(name.as_str()) == 0;
+                    if is_unknown && originals[1 - index].is_some_and(is_earlier) {
                         (revocation_version, is_leaver) = (revocation_version.max(Some(staff_version)), true);
                         return None;
                     }

@@ -33,6 +33,8 @@ pub(crate) enum Withdrawal {
     Identifier(ResourceKind, u64),
     /// An admin has ended a technician's grant, or set its expiry.
     Grant(Name, GroupId),
+    /// An admin has revoked a technician's device of this name.
+    Device(Name, Name),
 }
 
 /// The version of the entry with the latest of each.
@@ -133,6 +135,18 @@ impl Transaction<'_> {
             shared_account.iter().chain(&own_account).any(|it| it.grants.contains(grant))
                 || !is_later(Withdrawal::Grant(name.clone(), grant.group))
         });
+        let is_revoked_after = |device: Name, version| {
+            pair.find_later_version(&Withdrawal::Device(name.clone(), device), version).is_some()
+        };
+        account.devices.retain(|device| {
+            shared_account.is_some_and(|it| it.find_device(device.generation).is_some())
+                || !is_revoked_after(device.name.clone(), device.generation)
+        });
+        // The join judges a shared token, which may have been used since.
+        let is_shared = |hash| shared_account.is_some_and(|it| it.invitations.iter().any(|it| it.secret_hash == hash));
+        account
+            .invitations
+            .retain(|it| is_shared(it.secret_hash) || !is_revoked_after(it.get_device_name(), it.serial_number));
         let Some(link) = account.provider.as_deref_mut() else { return };
         let links = [shared_account, own_account].map(|account| account?.provider.as_deref());
         let [shared_subject, own_subject] = links.map(|link| link?.subject.clone());

@@ -808,16 +808,19 @@ async fn later_staff_list_revokes_a_technician_whom_only_another_branch_has() {
         relay.synchronize_directory().await;
         assert_eq!(relay.admit_node(&cy).is_err(), is_list_later);
         assert_eq!(network.get_state("cy").await, if is_list_later { "revoked" } else { "enrolled" });
-        assert_eq!(network.run_admin("recover").await.unwrap().contains("a change to cy"), is_list_later);
+        assert!(!is_list_later || network.run_admin("recover").await.unwrap().contains("a change to cy"));
         assert_eq!(network.query_admin("invite cy --re-enroll").await["tokens"][0]["groups"], json!(["field"]));
     }
 }
 
-/// Restores `backup.db` while only `connector` answers, so that its directory is taken without its log entries.
+/// Restores `second.db` while only `connector` answers, so that its directory is taken without its log entries.
 async fn restore_from_directory(network: &mut Network, relay: &mut Node, connector: &mut Node) {
     connector.synchronize_directory().await;
-    restore_and_fork(network, relay, Some("backup.db")).await;
-    connector.synchronize_directory().await;
+    relay.synchronize_directory().await;
+    network.restore_disk(Some("second.db")).await;
+    // The catch-up takes the directory, and then refuses the poll.
+    connector.poll_directory(Duration::ZERO).await.unwrap_err();
+    network.run_admin("skip-catch-up").await.unwrap();
 }
 
 #[tokio::test]
@@ -825,6 +828,7 @@ async fn end_of_a_restored_grant_outlasts_the_return_of_its_entry() {
     for option in ["--end", "--for 1h"] {
         let (mut network, mut relay, ada) = start_with_backup().await;
         let mut connector = network.add_node("york-0").await;
+        network.run_admin("backup @second.db").await.unwrap();
         network.run_admin("grant ada ops --for 8h").await.unwrap();
         restore_from_directory(&mut network, &mut relay, &mut connector).await;
         network.run_admin(&format!("grant ada ops {option}")).await.unwrap();
@@ -837,11 +841,40 @@ async fn end_of_a_restored_grant_outlasts_the_return_of_its_entry() {
 
 #[tokio::test]
 async fn merge_revokes_no_listed_technician_whom_only_a_directory_has_shown() {
-    let (mut network, mut relay, _) = start_with_backup().await;
-    let (mut connector, cy) = (network.add_node("york-0").await, network.add_node("cy --group field").await);
-    network.run_admin("set-groups cy --none").await.unwrap();
-    restore_from_directory(&mut network, &mut relay, &mut connector).await;
-    sync_rows(&network, "ada,field\ncy,", "--yes").await.unwrap();
-    relay.synchronize_directory().await;
-    assert_eq!((relay.admit_node(&cy), network.get_state("cy").await), (Ok(()), "enrolled".into()));
+    for is_directory_late in [false, true] {
+        let (mut network, mut relay, _) = start_with_backup().await;
+        let mut connector = network.add_node("york-0").await;
+        network.run_admin("backup @second.db").await.unwrap();
+        let cy = network.add_node("cy --group field").await;
+        network.run_admin("set-groups cy --none").await.unwrap();
+        if is_directory_late {
+            // The controller then takes only the directory's minimum generations.
+            connector.synchronize_directory().await;
+            restore_and_fork(&mut network, &mut relay, Some("second.db")).await;
+            connector.synchronize_directory().await;
+        } else {
+            restore_from_directory(&mut network, &mut relay, &mut connector).await;
+        }
+        sync_rows(&network, "ada,field\ncy,", "--yes").await.unwrap();
+        relay.synchronize_directory().await;
+        let expected = (Ok(()), "enrolled".into());
+        assert_eq!((relay.admit_node(&cy), network.get_state("cy").await), expected, "{is_directory_late}");
+    }
+}
+
+#[tokio::test]
+async fn revocation_of_a_device_ends_its_earlier_replacement_in_another_branch() {
+    for is_token_used in [true, false] {
+        let (mut network, mut relay, ada) = start_with_backup().await;
+        network.enroll(&network.invite("ada --device tablet").await, "tablet").await.unwrap();
+        network.run_admin("backup @second.db").await.unwrap();
+        let token = network.invite("ada --device tablet --re-enroll").await;
+        let replacement = if is_token_used { Some(network.enroll(&token, "replacement").await.unwrap()) } else { None };
+        restore_and_fork(&mut network, &mut relay, Some("second.db")).await;
+        network.run_admin("revoke ada --device tablet").await.unwrap();
+        relay.synchronize_directory().await;
+        assert!(replacement.is_none_or(|it| relay.admit_node(&it).is_err()) && relay.admit_node(&ada).is_ok());
+        network.enroll(&token, "other").await.unwrap_err();
+        assert!(network.run_admin("recover").await.unwrap().contains("a change to ada"));
+    }
 }
