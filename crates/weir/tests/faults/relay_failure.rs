@@ -55,9 +55,14 @@ fn start_bystander(scenario: &mut Scenario<'_>, hop_index: usize) -> (Load, Stri
         scenario.wait_until_reachable(1);
         let load = scenario.start_load(1, "--probes 2");
         scenario.wait_for_streams(1, 2);
+        // A new client often leaves its first path at once. A silent relay's failure is dated up to 0.5 s early, so it
+        // would be a break for a path that was left less than that before it.
+        let first_path = scenario.wait_for_path(1);
+        if !first_path.contains(&scenario.wait_for_path(0)[hop_index]) {
+            thread::sleep(Duration::from_secs(1));
+        }
         let relay = scenario.wait_for_path(0).swap_remove(hop_index);
-        let status = scenario.clients[1].get_status();
-        if status["sites"][0]["active_path"]["relays"].as_array().unwrap().contains(&relay.as_str().into()) {
+        if first_path.contains(&relay) || scenario.wait_for_path(1).contains(&relay) {
             load.assert_success();
             let connector = scenario.get_node("connector-0");
             let count_events =
