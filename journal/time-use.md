@@ -168,3 +168,54 @@ At 14 Gbit/s, keystrokes and requests were also 1.75 times as many. Both builds 
 below the target's needs. That is an inference, since the older build did not run on them.
 
 **What stands in the way is the [collapse](bugs/packet-collapse.md).** The targets for recovery at full size have not been measured on the final code.
+
+## At the round's end
+
+The question: no run at full size has measured recovery with deferred reports and transferred circuits, since the second one collapsed. Do they, the overload marks and the new rules on
+stale closes lose a stream or fail an open with 40,000 clients, and how long does each fault take? That takes the same 108 hosts and the same schedule.
+
+The second question: does the same hold after the last changes to relays' closes, connectors' dials and queues, and copies on lossy links?
+
+Both runs carried the load through every fault, with no wrong byte, no lost stream and no failed open apart from the offline site's. They cost 173 and 128 core-hours. The first includes 4 minutes of a start that failed, because the hosts lacked `nft`.
+Steal was 9% and 8% at the median, so the hosts were better than in the runs above, and no change's own gain is shown. Each cell has afa9a0df, and then c0483671.
+
+| Phase | Limit | Half of the hosts | 90% | Last | Relay hosts until the 90%, as above, second run | Why the last were last, second run |
+|---|---|---|---|---|---|---|
+| Open 95% of 250,000 streams | 77 | 77; 77 | 77; 77 | 77; 90 | 4, 3, 27, 8, 58 | The slow client host, with 26% stolen |
+| A relay killed | 0.3 | 1.1; 1.1 | 1.1; 1.3 | 1.5; 1.5 | 8, 6, 42, 6, 38 | All alike: idle sessions spread their exchange over 0.9 s |
+| A relay paused | 3.0: the report's deadline | 3.5; 3.6 | 3.7; 3.8 | 4.1; 9.5 | 8, 7, 42, 6, 37 | The slow host, with 12% idle, and a connector |
+| A relay cut off from the others | 3.0 | 3.6; 3.5 | 3.6; 3.8 | 3.8; 4.2 | 9, 7, 42, 6, 36 | The slow host |
+| A relay throttled to 20 Mbit/s | None | 8.2; 6.7 | 11.1; 10.0 | 11.4; 11.2 | 9, 7, 42, 5, 37 | Half-idle connectors: its circuits break one by one |
+| A region of six relays cut off | 3.0 | 7.2; 8.8 | 9.4; 10.7 | 10.4; 12.3 | 10, 8, 41, 7, 34 | Queues at the remaining relays' hosts, where plain TCP's p99 was 6.5 s |
+| All 48 connectors upgraded at once | 1.0 | 2.5; 2.5 | 3.0; 2.9 | 6.8; 9.1 | 12, 8, 43, 6, 32 | The ship's link. The next host took 3.4 |
+| Close every stream | 20 | 21; 21 | 25; 27 | 46; 53 | 5, 4, 31, 4, 56 | More work: the ship's link |
+
+A silent fault is now [reported at its deadline](report-deadline.md), so these rows no longer show when data flowed. The keystrokes of the interrupted streams do:
+
+| p99 of their delay, s | afa9a0df | c0483671 | Target |
+|---|---|---|---|
+| A relay killed, cut off or throttled | 0.1 to 0.3 | 0.2 to 0.5 | Met |
+| A relay paused | 0.1 | 4.7, while the slow host was congested | Met in one run |
+| A region cut off, and the slowest | 8.0; 15 | 9.7; 19 | Missed: none over 5 |
+| The upgrade | 1.8 | 2.1 | 2. All streams had resumed after 2.7 and 2.6 at p99, against 6.8 before |
+
+| At the peak of 140 s | Limit | Typical | Slowest 1% |
+|---|---|---|---|
+| A keystroke's added delay, ms | Plain TCP: 21; 24, and 606; 236 at p99 | 21; 24 | 264; 144 |
+| A 30 KB request on a new stream, ms | Two loaded round trips: 279; 289 | 371; 381 | 1,606; 1,565 |
+| Relay CPUs for 7.85 Gbit/s | 11.2 | 31; 33 of 240 | |
+
+**What still stands in the way.**
+
+- **One host in each run had all 14,000 interruptions of the peak.** It lost a quarter of its CPU time, and plain TCP from it had a p99 of 8.2 and 5.9 s. Its transfers paused for up to 45 and 56 s, also for minutes after its keystrokes had recovered. That is not traced.
+  Before the first fault, no other host with 2,000 clients had a pause of over 8 s.
+- **A region's outage fills the next relays' hosts.** It had 9,694 and 21,212 of the 15,667 and 26,895 late reports, and the throttled relay nearly all others. The 895 and 773 breaks that one end never reported were mostly in that outage too.
+- **Unexplained interruptions at clients,** 116,031 and 68,787 over the whole run: 75% and 62% met a plain TCP round trip of over 3 s, 23% and 34% one of 1 to 3 s, and 2% and 3% have no measured cause.
+- No relay had over 22,728 circuits, so a crash with 30,000 remains untested at full size.
+
+Steal by host, in % of its runnable time. Host 0 has the controller, 1 to 60 the relays, 61 to 84 the connectors and the rest the clients.
+
+```
+afa9a0df: 7 10 4 7 4 4 16 2 8 4 4 14 17 2 10 8 14 9 8 21 4 10 4 5 7 10 17 5 9 10 6 5 15 14 29 6 3 7 4 13 7 16 8 22 8 21 23 15 82 20 5 3 4 3 5 5 11 3 43 8 5 8 12 6 9 6 10 7 8 11 1 11 31 13 25 7 53 2 14 5 5 13 18 9 12 10 15 7 24 6 15 15 9 21 7 15 27 11 12 29 15 12 10 12 18 7 8 30
+c0483671: 5 41 11 10 32 10 8 28 17 3 5 6 27 10 5 6 7 4 13 6 4 7 12 6 2 19 5 3 35 2 3 6 4 2 4 45 15 10 2 12 8 11 12 5 7 13 5 7 11 6 17 5 4 8 4 4 4 3 6 2 3 21 7 19 29 22 19 6 9 12 16 30 4 39 7 3 6 39 13 8 6 10 24 6 14 10 8 5 11 13 20 20 15 8 25 25 31 7 8 19 3 15 39 12 9 62 38 7
+```
