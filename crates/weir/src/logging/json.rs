@@ -23,6 +23,9 @@ pub fn format_event(event: &Event<'_>, time: SystemTime) -> Vec<u8> {
     let mut object = Object { line: Vec::with_capacity(LINE_CAPACITY), text: String::new() };
     let (timestamp, level) = (humantime::format_rfc3339_micros(time), event.metadata().level().as_str());
     write!(object.line, r#"{{"timestamp":"{timestamp}","level":"{level}""#).expect("the time is before the year 10000");
+    if event.metadata().fields().field("event").is_none() {
+        object.line.extend_from_slice(br#","event":"library_message""#);
+    }
     event.record(&mut object);
     object.line.extend_from_slice(b"}\n");
     object.line

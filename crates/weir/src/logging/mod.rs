@@ -201,7 +201,7 @@ mod tests {
         assert!(humantime::parse_rfc3339(timestamp).unwrap().elapsed().is_ok(), "{timestamp}");
         let expected_line = serde_json::json!({
             "timestamp": timestamp, "level": "WARN", "text": text, "shown": text, "debugged": "Some(1)",
-            "negative": -1, "ratio": 0.5, "is_set": true,
+            "negative": -1, "ratio": 0.5, "is_set": true, "event": "library_message",
         });
         assert_eq!(lines[LINE_COUNT], expected_line);
         assert_eq!(lines[LINE_COUNT + 1]["event"], "panicked");
