@@ -47,6 +47,7 @@ Each entry is one design decision: the problem, every option with its numbers, a
 - [Whose queue a site's port holds, its policer, and its replicas](port-competition.md)
 - [Links that compete with each other](confirmed-competition.md)
 - [A link's share beside TCP](beside-tcp.md)
+- [Access links: 0.3.0 against 0.4.0](access-link-comparison.md)
 - [How many TCP connections a link has](bulk-connection.md)
 - [Waiting behind a session's own transfers](bulk-window.md)
 - [Priorities within a round, and a saturated relay](round-priorities.md)
