@@ -180,6 +180,14 @@ mod known_issues {
         }
     }
 
+    /// See `journal/bugs/redial-loop.md`.
+    #[test]
+    fn a_connector_neither_repeats_its_dials_nor_keeps_a_reservation() {
+        let (check, seeds) = (|seed| run_seed(seed).map(drop), [1000520021241, 1000520035729]);
+        assert_failing_seeds(seeds, seeds, "with dials", check);
+        assert_failing_seeds([520011483], [520011483], "reserved bytes are (0, 0, 7184)", check);
+    }
+
     /// See `journal/bugs/one-way-shortage.md`.
     #[test]
     fn a_relay_among_three_that_hears_nothing_resets_a_long_path_within_5_seconds() {
