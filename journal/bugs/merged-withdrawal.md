@@ -23,3 +23,5 @@ Found by a model tester.
 **Cost.** A record of a kind that 0.3.0 skips, and an entry in memory for each removed membership. After each start of a controller, one small entry for each resource that the provider repeats. A whole list also removes a user whom it names but whom only the other branch has.
 
 **Tests.** `scim::withdrawal_without_an_effect_outlasts_an_earlier_grant_in_another_branch`, with eight cases, and `login::unlinking_and_reenrollment_outlast_an_earlier_link_and_token_in_another_branch`.
+
+**Seen and not settled.** The controller's `model` test fails in three batches of other seeds than its own (`WEIR_MODEL_SEEDS` from 24, 32 and 40), before this fix too. By reading, its oracle keeps a token that the merge rightly voids.
