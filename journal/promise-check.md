@@ -118,3 +118,33 @@ Unedited, 196 of the 211 cases held at a4364f9b. The others:
 - The default lease's full 15 minutes, and the eviction of parked sessions.
 - Delay and throughput, beyond the deadlines and shares of the scenarios.
 - At 70b4e880, which adds two small fixes to ea16cbcb: the regression cases, and the further cases that the table of counts does not list.
+
+## The final check of 0.4.0
+
+A model that wrote none of Weir ran a2942be6 as separate processes, each in its own network namespace, with a new load generator and checker. Sixteen parallel scenarios on ten saturated CPUs had 507 faults and 25,968 streams (11.3 GB) through forwards, SOCKS5, CONNECT, plain HTTP, `weir connect` and the TUN device, beside UDP flows. Nodes were killed, paused, cut off, drained, upgraded and restarted with old or empty disks, singly and three at a time. The checker detected all 11 faults that were planted in a record.
+
+| Promise | Checked | Verdict |
+|---|---|---|
+| Right bytes, at most once; EOF only after a FIN; data before a reset | 40,086 directions; 30,442 EOFs; 3,380 resets | Held |
+| `confirmed_offset`; the status of `weir connect` | 66,994; 3,104 | Held |
+| Both ends report a relay's failure within 5 s; an endpoint's outage | 604 streams, 72 of them at 700 ms; 664 | Held: at most 4.07 s; 4.13 s |
+| Resets within 5 s with no path; after a connector's kill; leases of 5 and 10 s | 324; 130; 24 ends | Held: at most 4.45 s; 4.30 s; on time. **Broken** at 3 of the 130, by hang-before-kill |
+| Other circuits keep running; a drain interrupts nothing | 151; 288 streams | Held |
+| No stream is lost without its endpoint, its access or its lease | 20,043 | **Broken** for 57, all by the triggers of history-12, -13 and -14 |
+| An application gets an error within 5 s of its client's outage | 3 | **Broken** (lease-no-error) |
+| No open, byte, FIN or reset waits 5 s | 50,276 | **Broken** in two incidents, below |
+| Datagrams arrive whole, once and in order; a flow keeps its source port | 177,002 | Whole and once. **Broken**: a replica that resumed after 35 s sent old datagrams behind newer ones in 3 flows, and history-12 to -14 changed 14 ports |
+| Revocation and group changes, also through old disks | 120 ends; 2,971 later opens | Held: at most 0.25 s, and none admitted |
+| Confirmed changes outlast replicas, old and lost databases (SQLite, PostgreSQL) | 544 commands; 516 listings | Held |
+| The access record has each stream or a gap, and its bytes | 20,048; 11,270 | Held. 932 streams lay in gaps, about 880 of them after a database's restoration or loss |
+| Buffer limits; fair shares; `bandwidth_limit` | 33,196 samples; 13; 12 | Held: at most 87% of a limit; at least 88% of a share; 80 to 99%. With no spare CPU, a run at c0483671 had shares of 33% |
+| The documented upgrade from a4364f9b, under load and with its stored state | 2 networks, and 1 partly upgraded under random faults | Held: only the laptops' own restarts cost streams, and tokens, revocations and the audit log stayed |
+
+Neither incident repeated on less loaded CPUs, and neither cause is established:
+
+- After an outage of 14 s, a client's streams resumed at once, and then its uploads paused for 8.2 s with no report, until it reached another entry relay. It resembles [one silent connection](#one-silent-connection). 66 further such outages had no wait over 5 s.
+- On full relays of 4 MiB, two streams of a client that had been paused for 8 s stayed interrupted for 63 s more, of which 30 s followed the flood's end. They then completed. Three further runs had none.
+
+At c0483671 the check also found that the HTTP proxy adds the chunked coding to a response that ends with its connection, against the manual of that commit, and that a controller logged the database driver's warnings without `event`. The latter did not recur at a2942be6.
+
+Not checked: separate machines, the full size, power loss, Windows and macOS; tampered cells; links of 2 Mbit/s or less and shared queues; access networks' proxies, DNS and other local users; resets before an accept, and the timeouts for unread data; eviction and the full 15-minute lease; resident memory; single sign-on, SCIM, the console and packages.
